@@ -188,3 +188,41 @@ CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' 
 SELECT * FROM t;
 -- in: ""
 --> [null]
+
+CREATE TABLE t (ts TIMESTAMP(3), r ROW<a TIME>) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json', 'json.ignore-parse-errors' = 'true');
+SELECT COUNT(DISTINCT ts), COUNT(DISTINCT r.a) FROM t;
+-- in: {"ts":"2027-01-01 00:00:00.1234","r":{"a":"01:02:03.4"}}
+-- in: {"ts":"2027-01-01 00:00:00.1235","r":{"a":"01:02:03.5"}}
+--> [1, 1]
+
+CREATE TABLE t (a INT, p DECIMAL(5, 2), d DATE, ts TIMESTAMP(0)) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: 1.0, 2.5, 2027-01-31,2027-01-31T01:02:03
+-- in: 1.5,1.2.3,2027-13-01,0000-00-00 00:00:00
+--> [1, 2.50, 2027-01-31, 2027-01-31 01:02:03]
+--> [null, null, null, null]
+
+CREATE TABLE t (a INT, b STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: 1;x
+--> fails: the row has another separator than its table; give that 'csv.field-delimiter' = ';'
+
+CREATE TABLE t (d DATE) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: 31.01.2027
+--> fails: '31.01.2027' is a date or a time in another form than its column's type has; declare the column as STRING, and convert it in the query
+
+CREATE TABLE t (ts TIMESTAMP(3)) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json', 'json.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: {"ts":1801364400000}
+--> fails: '1801364400000' is a date or a time in another form than its column's type has; declare the column as STRING, and convert it in the query
+
+CREATE TABLE t (a INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: "1,200"
+--> fails: '1,200' is a number in another form than its column's type has; declare the column as STRING, and convert it in the query
+
+CREATE TABLE t (p DECIMAL(5, 2)) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json', 'json.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: {"p":"12,50"}
+--> fails: '12,50' is a number in another form than its column's type has; declare the column as STRING, and convert it in the query

@@ -86,4 +86,14 @@ public interface Scripted {
   default Map<String, String> neededHeaders() {
     return Map.of();
   }
+
+  /** Whether its tables cut times to their columns' digits. */
+  default boolean cutsTimes() {
+    return false;
+  }
+
+  /** The operators and outputs in which a time that may be cut must equal one that came earlier. */
+  default Set<String> matchingTimes() {
+    return Set.of();
+  }
 }

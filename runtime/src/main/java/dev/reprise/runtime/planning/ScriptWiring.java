@@ -143,7 +143,9 @@ record ScriptWiring(
     for (int i = 0; i < 2; i++) {
       List<Feed> side = join.sides().get(i);
       boolean whole = i == 1 && join.work().equals("lookup");
-      if ((old == null || !old.sides().contains(side))
+      if ((old == null
+              || !old.sides().contains(side)
+              || side.stream().anyMatch(it -> getsOtherRows(it.source())))
           && side.stream().allMatch(it -> isSpent(it, whole))) {
         return ("%1$s needs rows that %2$s has already given, and will not give again. Have it read"
                 + " them anew, from a table with another name, as in CREATE TABLE again LIKE"

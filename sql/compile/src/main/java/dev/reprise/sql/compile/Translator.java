@@ -59,6 +59,7 @@ final class Translator implements Translation {
   private final List<String> correctRetractions = new ArrayList<>();
   private final Set<String> upsertedOutputs = new TreeSet<>();
   private final List<String> awaitedInputs = new ArrayList<>();
+  private final Set<String> matchingTimes = new TreeSet<>();
   private ScriptSettings settings;
 
   /** An input has one event time, whose code may depend on the zone that has been set. */
@@ -78,6 +79,11 @@ final class Translator implements Translation {
     inserts.forEach(it -> findScans(it.query()));
     inserts.forEach(orderNeeds::add);
     for (InsertPlan insert : inserts) {
+      if (insert.settings().cutsTimes() != settings.cutsTimes()) {
+        throw new SqlRefused(
+            insert.place(),
+            "'table.exec.source.cut-times' must be the same for all of a script's queries");
+      }
       settings = insert.settings();
       source.at(insert.place(), () -> write(insert));
     }
@@ -116,6 +122,10 @@ final class Translator implements Translation {
           insert.place(),
           "%s takes only inserts, but the query updates its rows (in %s); use the format debezium-json or the connector upsert-kafka"
               .formatted(table.name(), String.join(" and ", feed(rows).updatedBy())));
+    }
+    if (!writer.forgets()
+        && ((upserts && CutTimes.ALL.areIn(query, key)) || retractsCutTimes(query, rows))) {
+      matchingTimes.add(JavaSource.quote(name));
     }
     Meaning meaning = retractions(query, rows);
     if (upserts && rows.updates() && !rows.upserts()) {
@@ -197,6 +207,10 @@ final class Translator implements Translation {
                     + settings.zone().normalized()
                     + feed(flow).updatedBy())
         : Meaning.NONE;
+  }
+
+  private static boolean retractsCutTimes(PlanStep step, RowFlow flow) {
+    return flow.updates() && !flow.upserts() && CutTimes.RETRACTED.areIn(step);
   }
 
   private List<String> functionsIn(String meaning) {
@@ -391,6 +405,11 @@ final class Translator implements Translation {
     }
     for (var operator : frame.operators.entrySet()) {
       String name = operator.getKey();
+      if (CutTimes.areKeysOf(step)
+          || Rex.range(0, frame.inputs.size()).stream()
+              .anyMatch(i -> retractsCutTimes(frame.inputs.get(i), frame.flows.get(i)))) {
+        matchingTimes.add(JavaSource.quote(name));
+      }
       outline.addOperator(
           name,
           step.origin().place(),
@@ -529,6 +548,12 @@ final class Translator implements Translation {
         return Map.ofEntries(%s);
       }
 
+      public boolean cutsTimes() {
+        return %s;
+      }
+      public Set<String> matchingTimes() {
+        return Set.of(%s);
+      }
       public Set<String> upsertedOutputs() {
         return Set.of(%s);
       }
@@ -542,6 +567,8 @@ final class Translator implements Translation {
             JavaSource.list(correctRetractions),
             JavaSource.list(awaitedInputs),
             JavaSource.list(askOnlyWhetherLate),
+            settings.cutsTimes(),
+            JavaSource.list(List.copyOf(matchingTimes)),
             JavaSource.list(neededHeaders()),
             JavaSource.list(List.copyOf(upsertedOutputs)),
             source.members());

@@ -55,7 +55,9 @@ final class Spellings {
     List<String> json = new ArrayList<>();
     List<String> csv = new ArrayList<>();
     for (int column = 0; column < all.size(); column++) {
-      for (String spelling : spellings) {
+      String type = all.get(column);
+      for (String spelling :
+          spellings.stream().filter(it -> !isInAnotherForm(type, it.replace("\"", ""))).toList()) {
         String id = all.get(column) + " of " + spelling.replace('"', '\'').replace('\\', '/');
         // Flink loses its place in a line that has an object or an array for another kind of value.
         if (spelling.startsWith("[")
@@ -99,9 +101,35 @@ final class Spellings {
             all,
             ", 'json.ignore-parse-errors' = 'false'"),
         question("json", jsonFolder, all, ""),
-        question("json-iso", jsonFolder, all, ", 'json.timestamp-format.standard' = 'ISO-8601'"),
+        question(
+            "json-iso",
+            SampleTables.folderOf(
+                dir.resolve("spelt-iso"),
+                json.stream().map(it -> it.replaceAll("(-\\d\\d) (\\d\\d:)", "$1T$2")).toList()),
+            all,
+            ", 'json.timestamp-format.standard' = 'ISO-8601'"),
         question("csv", csvFolder, SCALARS, ""),
         question("csv-null", csvFolder, SCALARS, ", 'csv.null-literal' = 'null'"));
+  }
+
+  /**
+   * Flink takes such a value for NULL, and Reprise reads it or stops. formats.sql has those cases.
+   */
+  private static boolean isInAnotherForm(String type, String text) {
+    String clock = "\\d\\d:\\d\\d:\\d\\d(\\.\\d*)?";
+    String own =
+        switch (type.replaceFirst("\\(.*", "")) {
+          case "DATE" -> "\\d{4}-\\d\\d-\\d\\d";
+          case "TIME" -> clock;
+          case "TIMESTAMP" -> "[-\\d]{10} " + clock;
+          case "TIMESTAMP_LTZ" -> "[-\\d]{10} " + clock + "Z";
+          default -> null;
+        };
+    return own != null
+        ? !text.matches(own) && text.matches(" *(\\d{4}[-/]|\\d+:|\\d{5}).*")
+        : type.matches(".*INT|FLOAT|DOUBLE|DECIMAL.*")
+            ? text.equals("1,000") || text.matches(type.endsWith("INT") ? "-?\\d+\\.0" : " 12 ")
+            : text.contains("4.0]");
   }
 
   private static Question question(String name, Path folder, List<String> types, String options) {

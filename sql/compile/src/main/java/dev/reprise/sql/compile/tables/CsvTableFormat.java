@@ -73,11 +73,9 @@ final class CsvTableFormat implements TableFormat {
               cell,
               it ->
                   JavaValue.notNull(
-                      "TimeObjects.from(LocalTime.parse(%s)) / %d * %2$d"
+                      "TimeObjects.from(LocalTime.parse(%s.trim())) / %d * %2$d"
                           .formatted(it, (int) Math.pow(10, 3 - scalar.getPrecision())),
                       scalar));
-      case TIMESTAMP, TIMESTAMP_WITH_LOCAL_TIME_ZONE ->
-          texts.read(source.strict(cell, it -> new JavaValue(it + ".trim()", it.type())), scalar);
       default -> texts.read(cell, scalar);
     };
   }

@@ -75,11 +75,6 @@ final class JsonTableFormat implements TableFormat {
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
     if (spellings.cover(scalar)) {
       return spellings.decode(wire, scalar, texts);
-    } else if (!plain && SqlTypes.isTimestamp(scalar)) {
-      // Debezium writes a T, whichever standard the table names.
-      return texts.read(
-          wire,
-          it -> new TextValues(texts.translation(), texts.beforeTime(), false).read(it, scalar));
     } else if (SqlTypeUtil.isDecimal(scalar)) {
       return CastCode.fitted(wire, scalar);
     }
@@ -151,7 +146,10 @@ final class JsonTableFormat implements TableFormat {
                               parts)));
           case ARRAY -> "array(" + parts.getLast() + ")";
           case MAP -> "map(" + parts.getLast() + ")";
-          case CHAR, VARCHAR -> isText(declared) ? "string()" : "text(" + decimals + ")";
+          case CHAR, VARCHAR ->
+              SqlTypeUtil.isDatetime(declared)
+                  ? "time()"
+                  : isText(declared) ? "string()" : "text(" + decimals + ")";
           case TIMESTAMP -> "timestamp(\"\")";
           case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> "timestamp(\"Z\")";
           case BOOLEAN -> "truth()";

@@ -21,17 +21,28 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
   /** What {@code parser} makes of a text that is not NULL. */
   JavaValue read(JavaValue text, UnaryOperator<JavaValue> parser) {
     JavaSource source = translation.source();
-    return source.strict(text, ignoresErrors ? given -> source.orNull(given, parser) : parser);
+    return source.strict(text, ignoresErrors ? given -> unlessDamaged(given, parser) : parser);
+  }
+
+  private JavaValue unlessDamaged(JavaValue text, UnaryOperator<JavaValue> parser) {
+    JavaValue value = translation.source().orNull(text, parser);
+    String method =
+        SqlTypeUtil.isDatetime(value.type())
+            ? "time"
+            : SqlTypeUtil.isNumeric(value.type()) ? "number" : null;
+    return method == null || !SqlTypeUtil.isCharacter(text.type())
+        ? value
+        : new JavaValue("OtherForms.%s(%s, %s)".formatted(method, value, text), value.type());
   }
 
   private JavaValue parse(JavaValue text, RelDataType type) {
     if (SqlTypeUtil.isDecimal(type)) {
-      return CastCode.fitted(JavaValue.notNull("new BigDecimal(" + text + ")", type), type);
+      return CastCode.fitted(JavaValue.notNull("new BigDecimal(" + text + ".trim())", type), type);
     }
     String template =
         switch (type.getSqlTypeName()) {
           case BOOLEAN -> "WireTruths.read(%s)";
-          case DATE -> "TimeObjects.from(LocalDate.parse(%s))";
+          case DATE -> "TimeObjects.from(LocalDate.parse(%s.trim()))";
           case TIME -> "WireTimes.readTime(%s)";
           case TIMESTAMP -> timestamps("") + ".read(%s)";
           case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> timestamps("Z") + ".read(%s)";
@@ -41,7 +52,9 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
                   + translation.source().type(SqlTypes.nullable(type, false))
                   + ") "
                   + translation.source().boxedType(type)
-                  + ".valueOf(%s.trim()))";
+                  + (SqlTypeUtil.isIntType(type)
+                      ? ".valueOf(OtherForms.whole(%s)))"
+                      : ".valueOf(%s.trim()))");
         };
     return JavaValue.notNull(template.formatted(text), type);
   }
@@ -51,8 +64,8 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
         .source()
         .member(
             "timestamps",
-            "private final TimestampReader # = new TimestampReader('%s', \"%s\", %s);"
-                .formatted(beforeTime, ending, !ignoresErrors));
+            "private final TimestampReader # = new TimestampReader('%s', \"%s\");"
+                .formatted(beforeTime, ending));
   }
 
   JavaValue write(JavaValue value) {

@@ -51,12 +51,31 @@ public record CsvMender(char separator, int columns, boolean ignoring)
     sound &= !inQuotes;
     if (sound && cells == columns + 1 && row.charAt(row.length() - 1) == separator) {
       return row.substring(0, row.length() - 1).getBytes(ISO_8859_1);
-    } else if (ignoring && sound && cells < columns && endsWithinACharacter(row)) {
+    }
+    if (!sound || cells != columns) {
+      refuseOtherSeparators(row);
+    }
+    if (ignoring && sound && cells < columns && endsWithinACharacter(row)) {
       return null;
     } else if (ignoring && sound && cells <= columns) {
       return (row + (separator + MISSING).repeat(columns - cells)).getBytes(ISO_8859_1);
     }
     return ignoring && !row.contains("\n") ? null : bytes;
+  }
+
+  /** A few columns may fit another separator by chance, so it must then be in the first cell. */
+  private void refuseOtherSeparators(String row) {
+    String bare = row.replaceAll("\"[^\"]*\"", "");
+    for (char other : ",;\t|".toCharArray()) {
+      if (other != separator
+          && columns > 1
+          && bare.chars().filter(it -> it == other).count() == columns - 1
+          && (columns > 4 || bare.lastIndexOf(separator, bare.indexOf(other)) < 0)) {
+        throw new Misdeclared(
+            "the row has another separator than its table; give that 'csv.field-delimiter' = '%s'"
+                .formatted(other == '\t' ? "\\t" : other));
+      }
+    }
   }
 
   private static boolean endsWithinACharacter(String row) {

@@ -113,6 +113,11 @@ public interface JsonMender {
     };
   }
 
+  /** For a date or a time, which is read from its text afterwards. */
+  static JsonMender time() {
+    return (value, _) -> textOf(value);
+  }
+
   /** For a type that only a string can give. */
   static JsonMender string() {
     return (value, _) -> (String) value;
@@ -122,7 +127,14 @@ public interface JsonMender {
    * For a type whose text {@code parser} reads, and whose {@code toString} gives that text again.
    */
   static JsonMender scalar(Function<String, Object> parser) {
-    return (value, _) -> parser.apply(textOf(value).trim()).toString();
+    return (value, _) -> {
+      try {
+        return parser.apply(textOf(value).trim()).toString();
+      } catch (NumberFormatException e) {
+        OtherForms.number(null, textOf(value));
+        throw e;
+      }
+    };
   }
 
   /** A number loses its fraction, but text must have none. */
@@ -134,7 +146,7 @@ public interface JsonMender {
                     ? BigDecimal.valueOf(Double.parseDouble(number.text()))
                         .toBigInteger()
                         .toString()
-                    : value,
+                    : OtherForms.whole(textOf(value)),
                 how);
   }
 
@@ -144,7 +156,7 @@ public interface JsonMender {
 
   /** {@code ending} is a Z, or nothing. */
   static JsonMender timestamp(String ending) {
-    var reader = new TimestampReader(' ', ending, true);
+    var reader = new TimestampReader(' ', ending);
     return (value, _) -> WireTimes.writeTimestamp(reader.read((String) value), ' ') + ending;
   }
 

@@ -14,30 +14,26 @@ public final class TimestampReader {
 
   private final char beforeTime;
   private final String ending;
-  private final boolean lenient;
+
   private final DateTimeFormatter general;
 
   /**
    * Reads such as {@code 2027-01-31 03:00:00.25}.
    *
-   * @param beforeTime a space or a T
+   * @param beforeTime a space or a T, though it takes either
    * @param ending a Z, or nothing
-   * @param lenient whether to take either of a space and a T, and spaces around the text
    */
-  public TimestampReader(char beforeTime, String ending, boolean lenient) {
+  public TimestampReader(char beforeTime, String ending) {
     this.beforeTime = beforeTime;
     this.ending = ending;
-    this.lenient = lenient;
+
     general =
         beforeTime == 'T' && ending.isEmpty()
             ? DateTimeFormatter.ISO_LOCAL_DATE_TIME
             : new DateTimeFormatterBuilder()
                 .append(DateTimeFormatter.ISO_LOCAL_DATE)
                 .appendLiteral(beforeTime)
-                .append(
-                    beforeTime == 'T' || lenient
-                        ? DateTimeFormatter.ISO_LOCAL_TIME
-                        : WireTimes.TIME)
+                .append(DateTimeFormatter.ISO_LOCAL_TIME)
                 .appendLiteral(ending)
                 .toFormatter(Locale.ROOT);
   }
@@ -77,7 +73,7 @@ public final class TimestampReader {
       boolean fits =
           switch (SHAPE.charAt(i)) {
             case '0' -> found >= '0' && found <= '9';
-            case ' ' -> lenient ? found == ' ' || found == 'T' : found == beforeTime;
+            case ' ' -> found == ' ' || found == 'T';
             default -> found == SHAPE.charAt(i);
           };
       if (!fits) {
@@ -91,8 +87,7 @@ public final class TimestampReader {
     try {
       return Micros.of(
           LocalDateTime.parse(
-              lenient ? text.trim().replace(' ', beforeTime).replace('T', beforeTime) : text,
-              general));
+              text.trim().replace(' ', beforeTime).replace('T', beforeTime), general));
     } catch (DateTimeException _) {
       throw new IllegalArgumentException(
           "'"

@@ -18,7 +18,7 @@ public final class WireTimes {
 
   private static final Pattern CSV_DATE = Pattern.compile("(\\d{4})-(\\d\\d?)-(\\d\\d?)");
 
-  static final DateTimeFormatter TIME =
+  private static final DateTimeFormatter TIME =
       new DateTimeFormatterBuilder()
           .appendPattern("HH:mm:ss")
           .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
@@ -38,12 +38,12 @@ public final class WireTimes {
 
   /** Milliseconds of a day, as JSON has them. */
   public static int readTime(String text) {
-    return TimeObjects.from(LocalTime.parse(text, TIME));
+    return TimeObjects.from(LocalTime.parse(text.trim(), TIME));
   }
 
   /** In CSV, a month or a day may have one digit, and days past a month's end run into the next. */
   public static int readCsvDate(String text) {
-    Matcher date = CSV_DATE.matcher(text);
+    Matcher date = CSV_DATE.matcher(text.trim());
     if (!date.matches()) {
       throw new IllegalArgumentException("'" + text + "' is not a date such as 2027-01-31");
     }

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class TimestampReaderTest {
   @Test
   void itAgreesWithTheJdkWhateverCameBefore() {
-    var reader = new TimestampReader('T', "", true);
-    var instants = new TimestampReader('T', "Z", true);
+    var reader = new TimestampReader('T', "");
+    var instants = new TimestampReader('T', "Z");
     var random = new Random(1);
     long micros = 0;
     for (int i = 0; i < 20_000; i++) {
