@@ -50,8 +50,8 @@ record ScriptMeanings(
         .findFirst()
         .map(it ->
             ("%s matches rows by a time, and only the %s version cuts times to their columns'"
-                 + " digits. To carry on as before, begin the script with SET"
-                 + " 'table.exec.source.cut-times' = '%s'")
+                    + " digits. To carry on as before, begin the script with SET"
+                    + " 'table.exec.source.cut-times' = '%s'")
                 .formatted(it, is.cutsTimes() ? "new" : "running", was.cutsTimes()))
         .orElse(null);
   }

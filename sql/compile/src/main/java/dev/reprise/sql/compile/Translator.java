@@ -551,9 +551,11 @@ final class Translator implements Translation {
       public boolean cutsTimes() {
         return %s;
       }
+
       public Set<String> matchingTimes() {
         return Set.of(%s);
       }
+
       public Set<String> upsertedOutputs() {
         return Set.of(%s);
       }
@@ -567,9 +569,9 @@ final class Translator implements Translation {
             JavaSource.list(correctRetractions),
             JavaSource.list(awaitedInputs),
             JavaSource.list(askOnlyWhetherLate),
+            JavaSource.list(neededHeaders()),
             settings.cutsTimes(),
             JavaSource.list(List.copyOf(matchingTimes)),
-            JavaSource.list(neededHeaders()),
             JavaSource.list(List.copyOf(upsertedOutputs)),
             source.members());
   }

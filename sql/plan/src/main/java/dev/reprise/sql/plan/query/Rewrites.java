@@ -91,7 +91,7 @@ record Rewrites(StepOrigin origin) {
     try {
       correlated = rewrite(plan, SUBQUERIES);
       joined = RelDecorrelator.decorrelateQuery(correlated, Rels.builder(plan));
-    } catch (RuntimeException _) {
+    } catch (RuntimeException | AssertionError _) {
       return null;
     }
     // The first rewrite may copy the subquery of an IN, and the second the rows around one.
