@@ -13,3 +13,8 @@
 **What failed on the way.** Stopping the sweeps would have stopped `purge`. A respite with no end would have kept for ever the captures of ended pipelines, which `restore` passes over.
 
 **Cost.** The leader of a waiting pipeline does not rest in its first week.
+
+## Any wait
+
+The week and the hour were thresholds that chose the answer. Now nothing ages for as long as a pipeline waits, and its leader rests meanwhile. `restore` names the ended pipelines that it passes over.
+A restored one keeps its last state for a whole retention, by a hold that covers no capture and does not keep its name from being freed. No test lets a week pass.

@@ -13,3 +13,8 @@
 **What failed on the way.** Upgrading before the stop would have let the new code run. Claiming a folder the usual way reads the old pipeline's notes, and so refuses a folder that was emptied on purpose.
 
 **Cost.** `submit` probes a folder twice when it reuses a name. If only the leader refuses an `apply`, the pipeline is stopped for a moment and resumed.
+
+## The seeded test
+
+`RefusedCommandsTest` draws commands that have one of 20 flaws among other, sound changes, and compares the store and the output folders after each.
+While writing it we mended two more leavings: a refused `submit` kept its jar in the store, and claimed its first folder before it had looked in its second. A folder that another store has claimed but not yet written to is still found only as it is claimed.

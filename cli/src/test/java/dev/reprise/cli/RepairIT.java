@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,9 +112,24 @@ class RepairIT {
         .contains("read twice");
 
     shell.ok(
-        "repair", "tolls", "--set", "lorry=5", "--from-epoch", first, "--stop", "-o", "mended");
-    shell.ok("upgrade", "tolls", "--repair", "mended");
-    assertThat(history().version().submission().file()).isNotNull().isEqualTo(submitted);
+        "repair",
+        "tolls",
+        "--set",
+        "lorry=5",
+        "--from-epoch",
+        first,
+        "--set",
+        "region=",
+        "--stop",
+        "-o",
+        "mended");
+    shell.ok("upgrade", "tolls", "--repair", "mended", "--unset", "region");
+    assertThat(history().version().submission().file().digest()).isEqualTo(submitted.digest());
+    assertThat(history().version().submission().parameters()).containsOnlyKeys("lorry");
+    assertThat(apply("{lorry: 50}").exitedWith(Exit.USAGE).out()).contains("bring the bug back");
+    assertThat(apply("{lorry: 5, region: n}", "--dry-run").exitedWith(Exit.USAGE).out())
+        .contains("--keep-state bill");
+    assertThat(apply("{lorry: 5}").exitedWith(Exit.OK).out()).contains("unchanged");
     long restored = history().lastEpoch();
     shell.ok("upgrade", "tolls", "--repair", "mended");
     assertThat(history().lastEpoch()).as("a repeat does nothing").isEqualTo(restored);
@@ -132,6 +148,14 @@ class RepairIT {
     assertThat(corrections).hasSize(20);
     assertThat(lines).containsExactlyInAnyOrderElementsOf(bills);
     assertThat(shell.ok("audit", "tolls").out()).contains("identical");
+  }
+
+  private Shell.Result apply(String parameters, Object... options) throws Exception {
+    Files.writeString(
+        dir.resolve("tolls.yaml"),
+        "name: tolls\ncode: %s\nparameters: %s\n"
+            .formatted(PipelineJar.of(dir, Tolls.class), parameters));
+    return shell.run(Stream.concat(Stream.of("apply", "tolls.yaml"), Stream.of(options)).toArray());
   }
 
   private History history() throws IOException {

@@ -5,7 +5,6 @@ import dev.reprise.connect.InputOrder;
 import dev.reprise.connect.source.FileRange;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
@@ -19,7 +18,6 @@ import dev.reprise.store.Anchors;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Footprint;
@@ -43,7 +41,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -118,48 +115,25 @@ public final class ClusterClient implements AutoCloseable {
    * this returns, the pipeline is in the manifest, and outlives any node.
    */
   public PipelineStatus submit(Job job) throws IOException {
-    return ask(prepare(job));
+    return submit(job, false);
+  }
+
+  /**
+   * With {@code republish}, it may write where a pipeline of its name did, which a restore has
+   * lost.
+   */
+  public PipelineStatus submit(Job job, boolean republish) throws IOException {
+    return new Submitter(this, store, job, republish).run(this::ask);
   }
 
   /** As {@link #submit}, but once the request is made, no outage of the cluster ends the wait. */
   public PipelineStatus submitPatiently(Job job) throws IOException {
-    return statusIn(router.askUntilAnswered(prepare(job)), job.name());
+    return submitPatiently(job, false);
   }
 
-  private Request.Submit prepare(Job job) throws IOException {
-    checkJar(job.jar());
-    Urls.refuseCredentials(job.parameters());
-    try (PipelineCode code = PipelineCode.load(job.jar())) {
-      Dataflow.of(code.get(), job.parameters())
-          .parameterUse()
-          .refuseMisspelt(job.parameters().keySet());
-    }
-    FolderCheck.checkPlaces(job, store);
-    History earlier = new Manifest(store, job.name()).read();
-
-    // A stalled leader of an earlier pipeline of this name may yet delete the jars that it knew.
-    String suffix = earlier.change() == 0 ? "" : "-" + UUID.randomUUID();
-    int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
-    Plan plan = plan(job, parallelism, () -> storeJar(job, suffix), Map.of(), true, Set.of());
-    if (!ZoneHistory.zonesOf(plan).isEmpty()) {
-      new ZoneSurvey(storeJar(job, suffix), job.parameters()).check(this, plan, Map.of());
-    }
-    List<String> captured = captured(job, plan);
-    if (earlier.state() != History.State.ABSENT
-        && earlier.obstacleToForgetting(System.currentTimeMillis()) == null) {
-      // Its last state goes only once nothing is left that could refuse the job.
-      FolderCheck.claimAnew(job, store);
-      forget(earlier);
-    }
-    // A name that is taken is the leader's to refuse.
-    if (!isTaken(job.name())) {
-      FolderCheck.claim(job, store, _ -> true);
-    }
-    Submission submission =
-        submission(
-                job, storeJar(job, suffix), captured, Map.of(), StoreIdentity.fresh(), job.name())
-            .withFile(job.file());
-    return new Request.Submit(UUID.randomUUID().toString(), submission, plan);
+  public PipelineStatus submitPatiently(Job job, boolean republish) throws IOException {
+    return new Submitter(this, store, job, republish)
+        .run(it -> statusIn(router.askUntilAnswered(it), job.name()));
   }
 
   /** A name may have a leader and no pipeline, if a command stored a jar and got no further. */
@@ -240,6 +214,11 @@ public final class ClusterClient implements AutoCloseable {
     PipelineStatus status =
         untilCurrent(() -> how.apply(new Upgrader(this, store, history(name), name, change)).run());
     return change.redirected().isEmpty() ? status : restorer().afterRedirect(status, change);
+  }
+
+  /** Throws what {@link #upgrade} would, as far as that can be known with no change to anything. */
+  public void checkUpgrade(String name, Upgrade change) throws IOException {
+    new Upgrader(this, store, history(name), name, change).check();
   }
 
   interface Preparation<T> {
@@ -528,7 +507,7 @@ public final class ClusterClient implements AutoCloseable {
     new ForgetCheck(history.version().submission().name()).make(this, store);
   }
 
-  private void forget(History history) throws IOException {
+  void forget(History history) throws IOException {
     checkMayForget(history);
     var request =
         new Request.Forget(history.version().submission().name(), history.version().request());
@@ -703,11 +682,14 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** The name is the jar's hash and then {@code suffix}. */
+  static StoredObject describeJar(Job job, byte[] jar, String suffix) {
+    return Checked.describe(
+        Layout.code(job.name(), CodeFiles.sha256(jar) + suffix), ByteBuffer.wrap(jar));
+  }
+
   StoredObject storeJar(Job job, String suffix) throws IOException {
     byte[] jar = Files.readAllBytes(job.jar());
-    StoredObject code =
-        Checked.describe(
-            Layout.code(job.name(), CodeFiles.sha256(jar) + suffix), ByteBuffer.wrap(jar));
+    StoredObject code = describeJar(job, jar, suffix);
     nodes(); // Nothing is stored unless a cluster is up.
     if (store.list(code.name(), "").stream().noneMatch(it -> it.name().equals(code.name()))) {
       store.put(code.name(), ByteBuffer.wrap(jar));
@@ -716,7 +698,7 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** A task for each core, counting once the cores of nodes that share a host. */
-  private int defaultParallelism() throws IOException {
+  int defaultParallelism() throws IOException {
     int cores =
         nodes().stream()
             .collect(Collectors.toMap(Member::host, Member::cores, Math::max))

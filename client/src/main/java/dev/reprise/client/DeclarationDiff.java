@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,35 @@ public final class DeclarationDiff {
     return diff.found;
   }
 
+  /** Refuses a declaration that still has the code, or a parameter, that a repair has replaced. */
+  public static void refuseRelapse(Submission running, Declaration wanted, CodeFile file) {
+    CodeFile fix = running.file();
+    CodeFile.Mended bug = fix == null ? null : fix.mended();
+    if (fix == null || bug == null) {
+      return;
+    }
+    Set<String> back = new TreeSet<>();
+    if (!file.sourceDigest().equals(fix.sourceDigest())
+        && file.sourceDigest().equals(bug.sourceDigest())) {
+      back.add("the code");
+    }
+    for (String key :
+        Stream.concat(wanted.parameters().keySet().stream(), wanted.unsetIn(running).stream())
+            .toList()) {
+      String value = wanted.parameters().get(key);
+      if (Objects.equals(value, bug.parameters().get(key))
+          && !Objects.equals(value, bug.fixed().get(key))
+          && Objects.equals(running.parameters().get(key), bug.fixed().get(key))) {
+        back.add("the parameter " + key);
+      }
+    }
+    if (!back.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a repair has changed %s, and the file would bring the bug back. Put the fix in the file, or go back with `reprise upgrade %s`"
+              .formatted(String.join(" and ", back), wanted.name()));
+    }
+  }
+
   private void compareCode(Submission running, Declaration wanted, CodeFile file)
       throws IOException {
     CodeFile is =
@@ -82,8 +113,7 @@ public final class DeclarationDiff {
   private void compareSettings(History history, Declaration wanted) {
     Version version = history.version();
     Submission running = version.submission();
-    wanted
-        .inputs()
+    ScriptUrls.fittedTo(running.file(), wanted.inputs())
         .forEach((name, url) -> {
           if (!hasInput(history, name, url)) {
             compare("input " + name, running.inputs().get(name), url);

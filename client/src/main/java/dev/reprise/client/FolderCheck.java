@@ -65,19 +65,31 @@ final class FolderCheck {
    * submitted at once, the first to claim the folder has it.
    */
   static void claim(Job job, Store store, Predicate<String> isNew) throws IOException {
-    claim(job, store, isNew, OutputFolder::claim);
+    forEachFolder(job, isNew, (_, folder) -> refuseIfUsed(job.name(), folder));
+    forEachFolder(
+        job,
+        isNew,
+        (output, folder) -> claim(store, job.name(), output, folder, OutputFolder::claim));
   }
 
   /** The same while the store still has an earlier pipeline of the job's name. */
   static void claimAnew(Job job, Store store) throws IOException {
-    claim(job, store, _ -> true, OutputFolder::claimAnew);
+    forEachFolder(job, _ -> true, (_, folder) -> refuseIfUsed(job.name(), folder));
+    forEachFolder(
+        job,
+        _ -> true,
+        (output, folder) -> claim(store, job.name(), output, folder, OutputFolder::claimAnew));
   }
 
   private interface Claim {
     OutputFolder of(Store store, String pipeline, String output, Store folder) throws IOException;
   }
 
-  private static void claim(Job job, Store store, Predicate<String> isNew, Claim claim)
+  private interface FolderStep {
+    void take(String output, Store folder) throws IOException;
+  }
+
+  private static void forEachFolder(Job job, Predicate<String> isNew, FolderStep step)
       throws IOException {
     for (var output : outputFolders(job).entrySet()) {
       OutputUrl to = output.getValue();
@@ -85,7 +97,7 @@ final class FolderCheck {
         continue;
       }
       try (Store folder = Stores.open(to.folder())) {
-        claim(store, job.name(), output.getKey(), folder, claim);
+        step.take(output.getKey(), folder);
       } catch (OutputFolder.Taken e) {
         throw new IllegalArgumentException(e.getMessage(), e);
       } catch (IOException e) {
@@ -97,8 +109,7 @@ final class FolderCheck {
     }
   }
 
-  private static void claim(Store store, String pipeline, String output, Store folder, Claim claim)
-      throws IOException {
+  private static void refuseIfUsed(String pipeline, Store folder) throws IOException {
     for (Store.Listed file : folder.list(pipeline + "-e", "")) {
       if (Layout.isPublished(pipeline, file.name())) {
         throw new IllegalArgumentException(
@@ -106,6 +117,10 @@ final class FolderCheck {
                 .formatted(folder.url(), pipeline, file.name()));
       }
     }
+  }
+
+  private static void claim(Store store, String pipeline, String output, Store folder, Claim claim)
+      throws IOException {
     try {
       String roll = FolderFootprints.unclaimedRollOf(folder, pipeline);
       if (roll != null) {

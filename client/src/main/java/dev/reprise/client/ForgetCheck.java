@@ -24,7 +24,7 @@ record ForgetCheck(String pipeline) implements FamilyCall {
     }
     String family = history.version().submission().family();
     OutputPlaces own = OutputPlaces.of(store, history);
-    for (History other : OutputPlaces.everyPipeline(store)) {
+    for (History other : Manifest.everyPipeline(store)) {
       Submission its = other.version().submission();
       boolean descends = its.ancestry() != null && its.ancestry().ancestors().contains(pipeline);
       if (other.state() != History.State.ACTIVE

@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.source.ReadInFolder;
-import dev.reprise.store.Damaged;
 import dev.reprise.store.Location;
-import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
@@ -55,7 +53,7 @@ record OutputPlaces(History history, Set<String> urls) {
   static List<OutputPlaces> ofRelatives(Store store, Map<String, String> inputs, History origin)
       throws IOException {
     List<OutputPlaces> found = new ArrayList<>();
-    for (History other : everyPipeline(store)) {
+    for (History other : Manifest.everyPipeline(store)) {
       if (!other.version().submission().name().equals(origin.version().submission().name())
           && (!other.ended() || other.published() > 1 || hasOutput(other))
           && isRelative(other, origin, inputs)) {
@@ -63,22 +61,6 @@ record OutputPlaces(History history, Set<String> urls) {
       }
     }
     return found;
-  }
-
-  static List<History> everyPipeline(Store store) throws IOException {
-    return Parallel.map(
-            Thread::startVirtualThread, Manifest.pipelines(store), it -> read(store, it))
-        .stream()
-        .filter(it -> it.state() != History.State.ABSENT)
-        .toList();
-  }
-
-  private static History read(Store store, String pipeline) throws IOException {
-    try {
-      return new Manifest(store, pipeline).read();
-    } catch (Damaged _) {
-      return History.EMPTY; // It must not keep every other pipeline from being forked.
-    }
   }
 
   private static boolean hasOutput(History history) {

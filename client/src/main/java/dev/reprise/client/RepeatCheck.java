@@ -28,6 +28,9 @@ record RepeatCheck(
   @Override
   public long run(Store store, MarkSurvey.Reader marks) throws IOException {
     History history = new Manifest(store, origin).read();
+    if (carriesOn) {
+      new MoveCheck(origin, inputs, outputs, List.of()).refuseLeftPlaces(store, marks, history);
+    }
     OutputPlaces own = OutputPlaces.of(store, history);
     List<OutputPlaces> writers = new ArrayList<>(carriesOn ? List.of() : List.of(own));
     writers.addAll(OutputPlaces.ofRelatives(store, inputs, history));

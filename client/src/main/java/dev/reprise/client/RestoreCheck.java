@@ -7,6 +7,7 @@ import dev.reprise.store.StoreHome;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.backup.NeededObjects;
+import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.AwaitedRestore;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Footprint;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -104,6 +106,24 @@ final class RestoreCheck {
     refuse(
         new LostInputs(store, history, inputs)
             .followed().stream().map(RestoreCheck::needsVouching).toList());
+  }
+
+  /** Throws if an input that has not been given anew can't be read beside the store's original. */
+  void refuseSharedInputs(Set<String> given) throws IOException {
+    refuse(sharedWithOriginal(given));
+  }
+
+  private List<String> sharedWithOriginal(Set<String> given) throws IOException {
+    return !StoreCopy.isSetApart(store)
+        ? List.of()
+        : history.version().submission().inputs().entrySet().stream()
+            .filter(it ->
+                !given.contains(it.getKey())
+                    && !InputHandover.canBeShared(name, it.getKey(), it.getValue()))
+            .map(it ->
+                "The store has a secret of its own, so its original may still be running, and input '%1$s' would take that one's replication slot. Give it a copy that was made before the backup with --in %1$s=URL, or if the original has gone, the URL that it has: %2$s"
+                    .formatted(it.getKey(), it.getValue()))
+            .toList();
   }
 
   private static String needsVouching(String input) {
@@ -225,6 +245,9 @@ final class RestoreCheck {
       inputs.followed().forEach(input -> objections.add(needsVouching(input)));
     }
     objections.addAll(inputs.missing(lost));
+    if (!history.ended()) {
+      objections.addAll(sharedWithOriginal(choice.inputs().keySet()));
+    }
     return objections;
   }
 

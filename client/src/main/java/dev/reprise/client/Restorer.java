@@ -1,19 +1,23 @@
 package dev.reprise.client;
 
+import dev.reprise.connect.Connectors;
 import dev.reprise.connect.rewind.SavedTable;
 import dev.reprise.connect.sink.ForeignEpoch;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.access.Keyring;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreHome;
+import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,12 +67,28 @@ public final class Restorer {
       // epoch.
       Footprint.ofUnknownCommit(store, before).report(store, name);
     }
-    if (!choice.outputs().isEmpty() || !choice.inputs().isEmpty()) {
+    if (!before.pedigree().isCopyAt(StoreHome.of(store))) { // No node may have known as it started.
+      new Keyring(store).suspendIfRestored(true);
+    }
+    Map<String, String> inputs = new TreeMap<>(choice.inputs());
+    if (!choice.moved() && !before.ended() && !before.drained() && StoreCopy.isSetApart(store)) {
+      // As a fork does, it leaves a consumer group to the original.
+      before
+          .version()
+          .submission()
+          .inputs()
+          .forEach((input, url) -> {
+            if (!InputHandover.ownOptions(url).isEmpty()) {
+              inputs.putIfAbsent(input, Connectors.inputRules(url).inherited(url, true));
+            }
+          });
+    }
+    if (!choice.outputs().isEmpty() || !inputs.isEmpty()) {
       var change =
           new Upgrade(
               null,
               Map.of(),
-              choice.inputs(),
+              inputs,
               choice.outputs(),
               0,
               null,
@@ -108,12 +128,13 @@ public final class Restorer {
     return new TableRewind(client, store, history, history.lastEpoch(), choice.tables());
   }
 
-  /** The last state of a pipeline that ended long ago would go as soon as it no longer waits. */
+  /** An ended pipeline's last state gets a whole retention, however long it has waited. */
   private void holdForAFork(String name, History history) throws IOException {
-    long now = System.currentTimeMillis();
-    if (history.ended()
-        && now - history.endMillis() >= history.version().submission().retention().millis()) {
-      client.keep(name, new Hold(0, history.endMillis(), now + Duration.ofHours(1).toMillis()));
+    if (history.ended()) {
+      client.keep(
+          name,
+          Hold.ofLastState(
+              System.currentTimeMillis() + history.version().submission().retention().millis()));
     }
   }
 
@@ -126,6 +147,10 @@ public final class Restorer {
       return status;
     }
     try {
+      if (StoreCopy.isSetApart(store)) {
+        throw new IllegalArgumentException(
+            "The store runs beside its original, whose inputs it may share.");
+      }
       return release(name, RestoreChoice.NONE, change.redirected());
     } catch (IllegalArgumentException refusal) {
       LOG.warn(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The URLs with which a script takes over from a version. What its author has edited changes, and
@@ -25,6 +26,24 @@ public final class ScriptUrls {
           "isolation.level",
           "partitions",
           "place",
+          "snapshot",
+          "start");
+
+  /** The compiled code relies on these, wherever its input is. */
+  private static final Set<String> NEEDED_BY_THE_CODE =
+      Set.of("partitions", "place", "serial", "text");
+
+  /** These follow from a table's columns and format, so only its script can have changed them. */
+  private static final Set<String> ONLY_FROM_A_SCRIPT =
+      Set.of(
+          "columns",
+          "compression",
+          "follow",
+          "format",
+          "partition-by",
+          "partitions",
+          "place",
+          "serial",
           "snapshot",
           "start");
 
@@ -61,6 +80,86 @@ public final class ScriptUrls {
     return fit;
   }
 
+  /**
+   * Inputs that a command gives, with the options that a script's code needs and they don't
+   * mention.
+   */
+  public static Map<String, String> fittedTo(@Nullable CodeFile script, Map<String, String> given) {
+    GivenUrls says = script == null ? null : script.urls();
+    return says == null ? given : fittedTo(says.inputs(), given);
+  }
+
+  /** The same, for a script that gives its inputs these URLs. */
+  public static Map<String, String> fittedTo(Map<String, String> says, Map<String, String> given) {
+    Map<String, String> fitted = new TreeMap<>(given);
+    fitted.replaceAll((name, url) -> {
+      String own = says.get(name);
+      if (own == null || !connectorOf(own).equals(connectorOf(url))) {
+        return url;
+      }
+      var parts = UrlParts.of(url);
+      UrlParts.of(own)
+          .only(NEEDED_BY_THE_CODE::contains)
+          .options()
+          .forEach(parts.options()::putIfAbsent);
+      return parts.toString();
+    });
+    return fitted;
+  }
+
+  /**
+   * Refuses to let an edited script drop or change an option, if nothing says whether the last
+   * script or a command gave it.
+   *
+   * @param given what the command gives, which settles the matter
+   */
+  public static void refuseGuesses(
+      Submission running, @Nullable CodeFile script, boolean forks, GivenUrls given) {
+    CodeFile ran = running.file();
+    if (script == null
+        || ran == null
+        || ran.urls() != null
+        || !ran.name().endsWith(".sql")
+        || ran.sourceDigest().equals(script.sourceDigest())) {
+      return;
+    }
+    GivenUrls next = after(running, script, forks);
+    running
+        .inputs()
+        .forEach((name, url) -> {
+          if (!given.inputs().containsKey(name)) {
+            refuseGuess(
+                "--in",
+                name,
+                InputHandover.inherited(running.name(), name, url, forks),
+                next.inputs().get(name));
+          }
+        });
+    running
+        .outputs()
+        .forEach((name, url) -> {
+          if (!given.outputs().containsKey(name)) {
+            refuseGuess("--out", name, url, next.outputs().get(name));
+          }
+        });
+  }
+
+  private static void refuseGuess(String flag, String name, String inUse, @Nullable String next) {
+    var has = UrlParts.of(inUse);
+    var gets = UrlParts.of(Objects.requireNonNullElse(next, ""));
+    Set<String> doubted =
+        has.only(it ->
+                !ONLY_FROM_A_SCRIPT.contains(it)
+                    && !Objects.equals(has.options().get(it), gets.options().get(it)))
+            .options()
+            .keySet();
+    if (has.place().equals(gets.place()) && !doubted.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%1$s has the URL %2$s, and the script would make that %3$s. Release 0.5.0 did not note whether a command gave %4$s, so choose this once with %5$s '%1$s=URL', or in the pipeline's file"
+              .formatted(name, inUse, next, doubted, flag));
+    }
+  }
+
   public static GivenUrls after(Submission running, CodeFile script, boolean forks) {
     var merger = new ScriptUrls(running, script, forks);
     GivenUrls says = Objects.requireNonNull(script.urls());
@@ -76,9 +175,17 @@ public final class ScriptUrls {
       return url;
     }
     var has = UrlParts.of(InputHandover.inherited(running.name(), name, inUse, forks));
-    var says = asThisPipelines(url);
     String before = said.inputs().get(name);
-    UrlParts last = before == null ? guess(has, says) : asThisPipelines(before);
+    var says =
+        before != null && InputHandover.changesOwnOptions(before, url)
+            ? UrlParts.of(url)
+            : asThisPipelines(url);
+    UrlParts last =
+        before == null
+            ? guess(has, says)
+            : InputHandover.changesOwnOptions(before, url)
+                ? UrlParts.of(before)
+                : asThisPipelines(before);
     if (!says.place().equals(last.place()) && !says.place().equals(has.place())) {
       // Other brokers may lead to the same topic.
       return UpgradeCheck.isSameInput(inUse, url)
@@ -92,7 +199,10 @@ public final class ScriptUrls {
     return Connectors.isFolder(url) ? "" : url.substring(0, url.indexOf(':'));
   }
 
-  /** A script's consumer group is that of the pipeline which was submitted, and no fork's. */
+  /**
+   * A script's consumer group is that of the pipeline which was submitted, until the script changes
+   * it.
+   */
   private UrlParts asThisPipelines(String url) {
     boolean isFork = forks || running.ancestry() != null;
     return UrlParts.of(isFork ? Connectors.inputRules(url).inherited(url, true) : url);

@@ -1,19 +1,27 @@
 package dev.reprise.client;
 
 import dev.reprise.connect.ReadSince;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.upgrade.Lifetimes;
 import dev.reprise.protocol.Request;
+import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.Temporary;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RunNames;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +66,26 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
         epoch,
         history.startingVersion(own),
         new Manifest(store, pipeline).startingSnapshots(history, own));
+  }
+
+  /** The same, with any lifetimes that its plan lacks and its code has. */
+  StartingPoint withLifetimes(Store store) throws IOException {
+    if (snapshots.isEmpty()
+        || version.plan().operators().stream().noneMatch(Lifetimes::mayBeUnstated)) {
+      return this;
+    }
+    Submission ran = version.submission();
+    try (var jar = Temporary.file(".jar");
+        PipelineCode code =
+            PipelineCode.load(Files.write(jar.path(), Checked.read(store, ran.code())))) {
+      Plan stated =
+          Lifetimes.stated(
+              version.plan(), Dataflow.of(code.get(), ran.parameters()).plan(1, Map.of()));
+      return new StartingPoint(
+          epoch, new Version(version.firstAttempt(), version.request(), ran, stated), snapshots);
+    } catch (IllegalArgumentException _) {
+      return this; // Code that can't be defined any more must not stand in the way of its fix.
+    }
   }
 
   /** The same, but bound to find again all that the pipeline has read since. */

@@ -8,6 +8,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Request;
+import dev.reprise.runtime.planning.Planner;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.Checked;
 import dev.reprise.store.DirectoryStore;
@@ -16,6 +17,7 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.CodeFile;
@@ -64,7 +66,8 @@ final class Upgrader {
   private boolean inputsWhole;
   private TableChoice tableChoice = TableChoice.USUAL;
   private @Nullable Check ofOutcome;
-  private Parallel.Step onceChecked = () -> {};
+  private Parallel.@Nullable Step onceChecked;
+  private boolean onlyChecks;
 
   /** The outputs that the new code lacks, and that have a URL only for their waiting epochs. */
   private Set<String> removed = Set.of();
@@ -165,9 +168,21 @@ final class Upgrader {
       throw new IllegalArgumentException(
           name + " has ended; `reprise fork` starts another from its epochs");
     }
-    StartingPoint start =
+    StartingPoint stored =
         StartingPoint.of(
             store, history, change.fromEpoch() > 0 ? change.fromEpoch() : history.lastEpoch() + 1);
+    StartingPoint start = stored.withLifetimes(store);
+    boolean rewinds = forks || change.fromEpoch() > 0;
+    // The state is committed again under a plan that has its lifetimes, which replays then find.
+    boolean restates =
+        !start.equals(stored)
+            && !rewinds
+            && repair == null
+            && !history.ended()
+            && !history.drained();
+    if (restates && !history.stopped() && !onlyChecks) {
+      return runWhileStopped();
+    }
     StartingPoint repaired = repair == null ? null : repair.start(history);
     ClusterClient.checkJar(jar);
     Urls.refuseCredentials(change.parameters());
@@ -189,6 +204,9 @@ final class Upgrader {
     dataflow
         .parameterUse()
         .refuseMisspelt((change.jar() == null ? change.parameters() : parameters).keySet());
+    if (onlyChecks) {
+      checkCode(start, job);
+    }
     OutputPlaces own = OutputPlaces.of(store, history);
     checkRepublishing(job, start, own);
     if (!change.republish()) {
@@ -203,6 +221,9 @@ final class Upgrader {
     List<Stamp> deleted =
         forks ? DeletedRelatives.check(client, store, history, job, change.republish()) : List.of();
     InputHandover.check(client, store, history, start, job);
+    if (onlyChecks) {
+      return client.status(name);
+    }
     boolean sameJar = change.jar() == null && !forks && repair == null;
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
     // What an earlier release allowed must not bar the ways out of trouble that keep its code.
@@ -210,7 +231,6 @@ final class Upgrader {
         change.jar() != null
             || repair != null
             || !UpgradeCheck.meanTheSame(current.submission().parameters(), parameters);
-    boolean rewinds = forks || change.fromEpoch() > 0;
     Plan plan;
     Submission submission;
     Request.Origin origin;
@@ -249,7 +269,7 @@ final class Upgrader {
       boolean keepsOldState = repair == null || !repair.isFromTheStart();
       checkState(keepsOldState ? start : null, submission, plan);
       checkState(repaired, submission, plan);
-      StartingPoint other = repaired != null ? repaired : rewinds ? start : null;
+      StartingPoint other = repaired != null ? repaired : rewinds || restates ? start : null;
       other = other == null ? null : other.readingAgain(store, history, job);
       if (isNew) {
         new ZoneSurvey(code, parameters)
@@ -286,6 +306,14 @@ final class Upgrader {
           other == null
               ? null
               : repair == null ? other.copy(store, name, id, job) : repair.copy(other, store, id);
+      if (restates) {
+        origin =
+            new Request.Origin(
+                requireNonNull(origin).name(),
+                origin.plan(),
+                origin.snapshots(),
+                history.lastEpoch());
+      }
       if (lastValues != null) {
         origin = lastValues.addedTo(requireNonNull(origin));
       }
@@ -301,10 +329,18 @@ final class Upgrader {
     boolean asked = !forks;
     try {
       if (!forks) {
-        onceChecked.run();
+        if (onceChecked != null) {
+          onceChecked.run();
+        }
         var seen = Request.Seen.in(history, change.kept());
         var request = new Request.Upgrade(id, seen, submission, plan, dropped(start), origin);
-        return tables.isNeeded() ? stepBack(request, tables) : client.ask(request);
+        return !rewinds
+            ? client.ask(request)
+            : LeftPlaces.noting(
+                store,
+                history,
+                request,
+                () -> tables.isNeeded() ? stepBack(request, tables) : client.ask(request));
       }
       claim =
           new ForkClaim(
@@ -336,6 +372,63 @@ final class Upgrader {
       }
       throw refused;
     }
+  }
+
+  /**
+   * Makes the checks that change nothing, which are all but those of a node that opens the new
+   * inputs and outputs.
+   */
+  void check() throws IOException {
+    onlyChecks = true;
+    run();
+  }
+
+  private void checkCode(StartingPoint start, Job job) throws IOException {
+    Map<String, String> written = new TreeMap<>(job.outputs());
+    written.keySet().removeAll(removed);
+    Plan plan;
+    try (PipelineCode loaded = PipelineCode.load(job.jar())) {
+      if (change.jar() != null) {
+        Dataflow.of(loaded.get(), job.parameters()).checkAsNew();
+      }
+      plan =
+          Planner.plan(
+                  loaded,
+                  job.parameters(),
+                  job.inputs(),
+                  written,
+                  job.parallelism(),
+                  (_, _) -> List.of())
+              .withKeyGroupsOf(start.version().plan());
+    }
+    StoredObject code =
+        change.jar() == null
+            ? current.submission().code()
+            : ClusterClient.describeJar(job, Files.readAllBytes(job.jar()), "-" + id);
+    Submission submission =
+        ClusterClient.submission(
+            job, code, ClusterClient.captured(job, plan), Map.of(), null, null);
+    checkState(start, submission, plan);
+    checkMeanings(start, job.jar(), submission, plan);
+  }
+
+  private PipelineStatus runWhileStopped() throws IOException {
+    new Upgrader(client, store, history, name, change).check();
+    client.ask(new Request.Switch(name, true, history.switches()));
+    // A step of the caller's own stops the pipeline, and the caller then decides when it goes on.
+    if (onceChecked != null) {
+      onceChecked.run();
+    }
+    try {
+      var again = new Upgrader(client, store, client.history(name), name, change);
+      again.ofOutcome = ofOutcome;
+      again.run();
+    } finally {
+      if (onceChecked == null && !client.history(name).ended()) {
+        client.resume(name);
+      }
+    }
+    return client.status(name);
   }
 
   private void checkTables(
@@ -435,6 +528,20 @@ final class Upgrader {
         check.refuseFollowedInputs(job.inputs());
       }
     }
+    boolean neverRanHere =
+        waiting != null
+            || history.pedigree().restores().stream()
+                .anyMatch(it -> it.afterEpoch() == history.lastEpoch());
+    if (forks && neverRanHere && StoreCopy.isSetApart(store)) {
+      Map<String, String> given = new TreeMap<>(change.inputs());
+      if (change.script() != null) { // It names every input, whether or not the operator has.
+        given
+            .entrySet()
+            .removeAll(
+                ScriptUrls.after(current.submission(), change.script(), true).inputs().entrySet());
+      }
+      new RestoreCheck(client, store, history).refuseSharedInputs(given.keySet());
+    }
     for (Pedigree.Restore restore : history.pedigree().restores()) {
       for (String url : restore.unproven()) {
         if (forks
@@ -532,7 +639,11 @@ final class Upgrader {
         name,
         jar,
         parameters,
-        bind(inputs, operators, change.inputs()),
+        bind(
+            inputs,
+            operators,
+            ScriptUrls.fittedTo(
+                change.jar() == null ? was.file() : change.script(), change.inputs())),
         bind(places, List.copyOf(outputs), change.outputs()),
         change.parallelism() != 0 ? change.parallelism() : current.width(),
         Objects.requireNonNullElse(change.epoch(), Duration.ofMillis(was.epochMillis())),
@@ -545,7 +656,11 @@ final class Upgrader {
   private @Nullable CodeFile fileOf(Job job) throws IOException {
     if (repair != null) {
       CodeFile given = repair.state().file();
-      return given != null ? given : job.file();
+      CodeFile fix = given != null ? given : job.file();
+      // A second upgrade from one repair only adds its last values.
+      return repair.state().epochsIn(history).isEmpty()
+          ? fix.mending(current.submission(), job.parameters())
+          : current.submission().file();
     }
     return change.jar() == null ? current.submission().file() : job.file();
   }

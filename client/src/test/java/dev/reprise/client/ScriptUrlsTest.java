@@ -1,6 +1,7 @@
 package dev.reprise.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.store.Checked;
 import dev.reprise.store.manifest.CodeFile;
@@ -17,21 +18,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ScriptUrlsTest {
   private static GivenUrls after(@Nullable String said, String has, String says, boolean forks) {
-    var running =
-        new Submission(
-                "p",
-                Checked.describe("code", ByteBuffer.allocate(0)),
-                Map.of(),
-                Map.of("t", has),
-                Map.of("t", has),
-                1,
-                List.of(),
-                Retention.DEFAULT,
-                null,
-                null,
-                null)
-            .withFile(script("old", said));
-    return ScriptUrls.after(running, script("new", says), forks);
+    return ScriptUrls.after(running(said, has), script("new", says), forks);
+  }
+
+  private static Submission running(@Nullable String said, String has) {
+    return new Submission(
+            "p",
+            Checked.describe("code", ByteBuffer.allocate(0)),
+            Map.of(),
+            Map.of("t", has),
+            Map.of("t", has),
+            1,
+            List.of(),
+            Retention.DEFAULT,
+            null,
+            null,
+            null)
+        .withFile(script("old", said));
   }
 
   private static CodeFile script(String digest, @Nullable String url) {
@@ -90,5 +93,28 @@ class ScriptUrlsTest {
   void aScriptsCredentialsAreNotNoted() {
     assertThat(ScriptUrls.storable(Map.of("t", "db://h/t?password=x"), Map.of()))
         .isEqualTo(GivenUrls.NONE);
+  }
+
+  @Test
+  void anInputThatACommandGivesKeepsWhatTheCodeNeeds() {
+    CodeFile script = script("any", "/in?follow=true&serial=true&partitions=headers");
+    assertThat(ScriptUrls.fittedTo(script, Map.of("t", "/copy?rate=1")))
+        .containsEntry("t", "/copy?rate=1&serial=true&partitions=headers");
+    assertThat(ScriptUrls.fittedTo(script, Map.of("t", "q://h/t"))).containsEntry("t", "q://h/t");
+  }
+
+  @Test
+  void anOptionOfUnknownOriginChangesOnlyIfTheCommandChooses() {
+    Submission running = running(null, "/in?idle=5s");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() ->
+            ScriptUrls.refuseGuesses(
+                running, script("new", "/in?idle=never"), false, GivenUrls.NONE))
+        .withMessageContaining("[idle]");
+    var chosen = new GivenUrls(Map.of("t", "/in"), Map.of("t", "/in"));
+    ScriptUrls.refuseGuesses(running, script("new", "/in?idle=never"), false, chosen);
+    ScriptUrls.refuseGuesses(running, script("old", "/in?idle=never"), false, GivenUrls.NONE);
+    ScriptUrls.refuseGuesses(
+        running, script("new", "/in?idle=5s&serial=true"), false, GivenUrls.NONE);
   }
 }

@@ -66,6 +66,20 @@ public final class Connectors {
     return found == null ? Optional.empty() : found.leftBehind(written(input, url));
   }
 
+  /** As {@link Connector#checkCursors}. */
+  public void checkCursors(String input, String url, Map<String, Source.Cursor> cursors)
+      throws IOException {
+    Connector found = installed(url);
+    if (found != null) {
+      Address address = address(input, InputUrl.parse(url).url());
+      new ConnectorGuard(found)
+          .call(() -> {
+            found.checkCursors(address, cursors);
+            return true;
+          });
+    }
+  }
+
   /** As {@link Connector#discard}. */
   public boolean discard(String input, String url) throws IOException {
     Connector connector = connector(url);

@@ -26,6 +26,12 @@ public interface Connector {
   }
 
   /**
+   * Refuses a fork or an upgrade whose input could not go on from these cursors, by throwing an
+   * {@link IllegalArgumentException}. Only an installed connector is asked.
+   */
+  default void checkCursors(Address input, Map<String, Source.Cursor> cursors) throws IOException {}
+
+  /**
    * Says where an input's last commit left it, once the pipeline has finished, stopped or been
    * cancelled. {@link Source#committed} may miss that commit; this is called again until it
    * returns, and the pipeline waits. A leader that was replaced may call it late, so move nothing

@@ -24,17 +24,10 @@ public interface Scripted {
       String description,
       String meaning,
       List<String> updatedBy,
-      String updates,
-      @Nullable Basis basis) {
-    /** Release 0.5.0 compiled calls of this. */
-    public Part(
-        String name,
-        boolean output,
-        String description,
-        String meaning,
-        List<String> updatedBy,
-        String updates) {
-      this(name, output, description, meaning, updatedBy, updates, null);
+      String updates) {
+    /** Tells it from the script's other parts. */
+    public String id() {
+      return output ? "output " + name : name;
     }
   }
 
@@ -53,6 +46,14 @@ public interface Scripted {
       boolean byKey) {}
 
   List<Part> parts();
+
+  /**
+   * Each part's, by its {@link Part#id}. A script of release 0.5.0 has none. That release runs
+   * later scripts too, so only a method that it never calls may use a class that it lacks.
+   */
+  default Map<String, Basis> bases() {
+    return Map.of();
+  }
 
   /**
    * The operators that hold records until their first watermark, and the input that each waits for.

@@ -5,6 +5,7 @@ import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.CodeFiles;
+import dev.reprise.client.ScriptUrls;
 import dev.reprise.client.Urls;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.history.Trial;
@@ -106,7 +107,8 @@ final class SubjectOptions {
   GivenUrls urls(History history) throws IOException {
     GivenUrls own = scriptsUrls(history);
     return Urls.given(
-        PipelineFile.overridden(own.inputs(), Pairs.of("--in", inputs)),
+        PipelineFile.overridden(
+            own.inputs(), ScriptUrls.fittedTo(own.inputs(), Pairs.of("--in", inputs))),
         PipelineFile.overridden(own.outputs(), Pairs.of("--out", outputs)));
   }
 

@@ -12,6 +12,7 @@ import dev.reprise.client.Declaration;
 import dev.reprise.client.DeclarationDiff;
 import dev.reprise.client.DeclarationDiff.Remedy;
 import dev.reprise.client.Job;
+import dev.reprise.client.ScriptUrls;
 import dev.reprise.client.Upgrade;
 import dev.reprise.client.Urls;
 import dev.reprise.history.EpochRange;
@@ -127,7 +128,7 @@ final class Applier {
               code.script() == null
                   ? GivenUrls.NONE
                   : Urls.given(
-                      PipelineFile.overridden(code.inputs(), wanted.inputs()),
+                      code.inputsWith(wanted.inputs()),
                       PipelineFile.overridden(code.outputs(), wanted.outputs())));
       Trial trial =
           Trial.run(
@@ -148,6 +149,38 @@ final class Applier {
       Action action = NotPermitted.caused(e) ? Action.REFUSED : Action.UNVERIFIED;
       return new Applied(name, action, false, compared.differences, e.getMessage());
     }
+  }
+
+  /**
+   * Says if a change that was only compared or tried would be refused, as far as the caller may
+   * find out.
+   */
+  Applied checked(Declaration wanted, Applied found) {
+    try {
+      if (found.action == Action.SUBMIT) {
+        var _ = compile(wanted.code());
+      } else if (found.action == Action.CHANGE || found.action == Action.UNVERIFIED) {
+        Upgrade change =
+            upgradeFor(
+                wanted,
+                client.running(wanted.name()),
+                found.differences.stream().map(DeclarationDiff.Difference::remedy).toList());
+        if (change != null) {
+          client.checkUpgrade(wanted.name(), change);
+        }
+      }
+    } catch (IllegalArgumentException | IOException | UncheckedIOException e) {
+      if (!NotPermitted.caused(e)) {
+        return new Applied(
+            found.name,
+            e instanceof IllegalArgumentException ? Action.REFUSED : Action.FAILED,
+            false,
+            found.differences,
+            e.getMessage(),
+            found.trial);
+      }
+    }
+    return found;
   }
 
   /** One at a time, so that restarts don't all come at once. */
@@ -177,6 +210,7 @@ final class Applier {
             "it has ended. Remove its file, or to start it afresh, first run `reprise purge %s --all`"
                 .formatted(name));
       }
+      DeclarationDiff.refuseRelapse(history.version().submission(), wanted, file);
       if (acts) {
         change(
             wanted, history, differences.stream().map(DeclarationDiff.Difference::remedy).toList());
@@ -222,7 +256,7 @@ final class Applier {
             wanted.name(),
             code.jar(),
             wanted.parameters(),
-            PipelineFile.overridden(code.inputs(), wanted.inputs()),
+            code.inputsWith(wanted.inputs()),
             PipelineFile.overridden(code.outputs(), wanted.outputs()),
             wanted.parallelism() != 0 ? wanted.parallelism() : code.parallelism(),
             requireNonNullElse(wanted.epoch(), requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
@@ -239,16 +273,8 @@ final class Applier {
       throws IOException {
     String name = wanted.name();
     boolean stops = remedies.contains(Remedy.SWITCH) && !history.stopped();
-    if (remedies.contains(Remedy.NEW_CODE)
-        || remedies.contains(Remedy.NEW_PARAMETERS)
-        || remedies.contains(Remedy.UPGRADE)) {
-      Upgrade change =
-          upgrade(
-              wanted,
-              history.version().submission(),
-              remedies.contains(Remedy.NEW_CODE)
-                  ? compile(wanted.code()).after(history.version().submission(), false)
-                  : null);
+    Upgrade change = upgradeFor(wanted, history.version().submission(), remedies);
+    if (change != null) {
       var _ = stops ? client.stopAndUpgrade(name, change) : client.upgrade(name, change);
     }
     if (remedies.contains(Remedy.RESCALE) && wanted.scaling() != null) {
@@ -263,9 +289,21 @@ final class Applier {
     }
   }
 
+  private @Nullable Upgrade upgradeFor(
+      Declaration wanted, Submission running, List<Remedy> remedies) throws IOException {
+    if (remedies.contains(Remedy.NEW_CODE)) {
+      return upgrade(wanted, running, compile(wanted.code()).after(running, false));
+    }
+    return remedies.contains(Remedy.NEW_PARAMETERS) || remedies.contains(Remedy.UPGRADE)
+        ? upgrade(wanted, running, null)
+        : null;
+  }
+
   private Upgrade upgrade(Declaration wanted, Submission running, @Nullable PipelineFile code)
       throws IOException {
     if (code != null) {
+      ScriptUrls.refuseGuesses(
+          running, code.script(), false, new GivenUrls(wanted.inputs(), wanted.outputs()));
       UpgradeCommand.refuseUnaskedMoves(
           client, wanted.name(), code, wanted.outputs().keySet(), "outputs: {%s: URL}");
     }

@@ -34,7 +34,9 @@ public final class ApplyCommand implements Callable<Integer> {
 
   @Option(
       names = "--dry-run",
-      description = "Only show what differs, and exit with 1 if anything does.")
+      description =
+          "Only show what differs, and exit with 1 if anything does, or with 2 if it would be"
+              + " refused.")
   boolean dryRun;
 
   @Option(
@@ -60,8 +62,10 @@ public final class ApplyCommand implements Callable<Integer> {
       for (int i = 0; i < declared.size(); i++) {
         Applier.Applied result = compared.get(i);
         if (tries) {
-          result = applier.tried(declared.get(i), result);
-        } else if (!dryRun && exitCode(result) == Exit.DIFFERS) {
+          result = applier.checked(declared.get(i), applier.tried(declared.get(i), result));
+        } else if (dryRun) {
+          result = applier.checked(declared.get(i), result);
+        } else if (exitCode(result) == Exit.DIFFERS) {
           result = applier.apply(declared.get(i));
         }
         Terminal.print(format.of(result));

@@ -46,7 +46,7 @@ public final class ForkCommand extends ControlCommand {
 
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
-    PipelineFile code = jar == null ? null : PipelineFile.of(jar).after(client.running(name), true);
+    PipelineFile code = jar == null ? null : options.code(jar, client.running(name), true);
     return options.send(
         code, change -> client.fork(name, fork, change, inputsWhole, tables.choice()));
   }

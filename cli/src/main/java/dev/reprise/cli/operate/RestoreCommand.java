@@ -9,6 +9,7 @@ import dev.reprise.client.Backup;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.RestoreChoice;
 import dev.reprise.client.Restorer;
+import dev.reprise.protocol.access.AccessToken;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreHome;
 import dev.reprise.store.Stores;
@@ -87,7 +88,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin StoreOption storeOption;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     var choice =
         new RestoreChoice(
             Pairs.of("--out", outputs),
@@ -117,7 +118,9 @@ public final class RestoreCommand implements Callable<Integer> {
       try (var client =
           chooses ? ClusterClient.connect(store) : ClusterClient.connectIfRunning(store)) {
         if (client != null) {
-          return restore(client.restorer(), choice);
+          int exit = restore(client.restorer(), choice);
+          settleTokens(store, moved && exit == Exit.OK);
+          return exit;
         }
       }
       if (Manifest.pipelines(store).isEmpty()) {
@@ -126,6 +129,20 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       StoreHome.abandon(store);
       return awaitNodes();
+    }
+  }
+
+  private static void settleTokens(Store store, boolean nothingLost)
+      throws IOException, InterruptedException {
+    List<String> suspended =
+        TokenCommand.keyringOf(store).suspended().stream().map(AccessToken::name).toList();
+    if (nothingLost && !suspended.isEmpty()) {
+      TokenCommand.reinstate(store, suspended);
+    } else if (!suspended.isEmpty()) {
+      Terminal.note(
+          "Tokens may have been revoked since the backup, so all are suspended. Name those that"
+              + " should be valid: reprise token reinstate "
+              + String.join(" ", suspended));
     }
   }
 
@@ -150,6 +167,16 @@ public final class RestoreCommand implements Callable<Integer> {
       } catch (IllegalArgumentException refusal) {
         Terminal.note("reprise: " + refusal.getMessage());
         exit = Exit.USAGE;
+      }
+    }
+    if (names.isEmpty() && !moved) {
+      List<String> ended =
+          restorer.waiting(true).stream().filter(it -> !pipelines.contains(it)).toList();
+      if (!ended.isEmpty()) {
+        Terminal.note(
+            "These have ended, and nothing of them expires until you restore them by name or purge"
+                + " them: "
+                + String.join(" ", ended));
       }
     }
     return exit;

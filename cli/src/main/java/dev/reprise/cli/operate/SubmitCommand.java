@@ -118,6 +118,11 @@ public final class SubmitCommand implements Callable<Integer> {
           "Wait through any failover, and exit with 0 only once the pipeline has finished.")
   boolean waits;
 
+  @Option(
+      names = "--republish",
+      description = "Allow it to write where a pipeline of its name did, which a restore has lost.")
+  boolean republish;
+
   @Mixin StoreOption storeOption;
   @Mixin FormatOption format;
 
@@ -138,7 +143,7 @@ public final class SubmitCommand implements Callable<Integer> {
             name,
             code.jar(),
             Pairs.of("--set", parameters),
-            PipelineFile.overridden(code.inputs(), Pairs.of("--in", inputs)),
+            code.inputsWith(Pairs.of("--in", inputs)),
             PipelineFile.overridden(code.outputs(), Pairs.of("--out", outputs)),
             parallelism.tasks() != 0 ? parallelism.tasks() : code.parallelism(),
             requireNonNullElse(
@@ -150,7 +155,8 @@ public final class SubmitCommand implements Callable<Integer> {
             code.script());
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
-      PipelineStatus submitted = waits ? client.submitPatiently(job) : client.submit(job);
+      PipelineStatus submitted =
+          waits ? client.submitPatiently(job, republish) : client.submit(job, republish);
       Scaling bounds = parallelism.scaling();
       if (bounds != null) {
         submitted = client.autoScale(name, bounds);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,13 +23,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "token",
     description = {
-      "Create, list or revoke tokens.",
+      "Create, list, revoke or reinstate tokens.",
       "A token's holder sets $REPRISE_TOKEN, and gives reprise://HOST:PORT of a node as the store."
     },
     subcommands = {
       TokenCommand.Create.class,
       TokenCommand.ListAll.class,
-      TokenCommand.Revoke.class
+      TokenCommand.Revoke.class,
+      TokenCommand.Reinstate.class
     })
 public final class TokenCommand {
   static Keyring keyringOf(Store store) throws IOException {
@@ -75,11 +77,15 @@ public final class TokenCommand {
 
   @Command(name = "list", description = "List the tokens and their roles.")
   static final class ListAll implements Callable<Integer> {
-    record Row(String name, List<String> roles, long madeMillis) {
+    record Row(String name, List<String> roles, long madeMillis, boolean suspended) {
       @Override
       public String toString() {
-        return "%s  %s  since %s"
-            .formatted(name, String.join(" ", roles), QuantityText.time(madeMillis));
+        return "%s  %s  since %s%s"
+            .formatted(
+                name,
+                String.join(" ", roles),
+                QuantityText.time(madeMillis),
+                suspended ? "  suspended by a restore" : "");
       }
     }
 
@@ -89,13 +95,16 @@ public final class TokenCommand {
     @Override
     public Integer call() throws IOException {
       try (Store store = storeOption.open()) {
-        for (AccessToken token : keyringOf(store).tokens()) {
+        Keyring keys = keyringOf(store);
+        for (AccessToken token :
+            Stream.concat(keys.tokens().stream(), keys.suspended().stream()).toList()) {
           Terminal.print(
               format.of(
                   new Row(
                       token.name(),
                       token.grants().stream().map(RoleGrant::toString).toList(),
-                      token.madeMillis())));
+                      token.madeMillis(),
+                      keys.suspended().contains(token))));
         }
       }
       return Exit.OK;
@@ -118,5 +127,33 @@ public final class TokenCommand {
       }
       return Exit.OK;
     }
+  }
+
+  @Command(
+      name = "reinstate",
+      description =
+          "Make tokens valid again that a restore has suspended, if you did not revoke them after"
+              + " the backup.")
+  static final class Reinstate implements Callable<Integer> {
+    @Parameters(paramLabel = "NAME", arity = "1..*", description = "Whose they are.")
+    List<String> names;
+
+    @Mixin StoreOption storeOption;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      try (Store store = storeOption.open()) {
+        reinstate(store, names);
+        Terminal.print("The tokens of " + String.join(", ", names) + " are valid.");
+      }
+      return Exit.OK;
+    }
+  }
+
+  static void reinstate(Store store, List<String> names) throws IOException, InterruptedException {
+    Keyring keys = keyringOf(store);
+    keys.suspendIfRestored(false);
+    keys.reinstate(names);
+    AccessLog.noteAdministration(store, "reinstate the tokens of " + names);
   }
 }

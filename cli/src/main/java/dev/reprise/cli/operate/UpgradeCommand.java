@@ -92,8 +92,7 @@ public final class UpgradeCommand extends ControlCommand {
       throw new IllegalArgumentException("--apply goes with --repair DIR");
     }
     var meanings = keys.meanings(apply);
-    PipelineFile code =
-        jar == null ? null : PipelineFile.of(jar).after(client.running(name), false);
+    PipelineFile code = jar == null ? null : options.code(jar, client.running(name), false);
     if (code != null && !code.outputs().isEmpty()) {
       refuseUnaskedMoves(
           client, name, code, Pairs.of("--out", options.outputs).keySet(), "--out %s=URL");

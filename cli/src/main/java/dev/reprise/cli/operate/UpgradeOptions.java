@@ -2,9 +2,13 @@ package dev.reprise.cli.operate;
 
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Pairs;
+import dev.reprise.client.ScriptUrls;
 import dev.reprise.client.Upgrade;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.manifest.GivenUrls;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +82,17 @@ final class UpgradeOptions {
       names = "--republish",
       description = "Allow output that was committed to be written again to the same place.")
   boolean republish;
+
+  /** A jar or a script, with the URLs that it would have after that version. */
+  PipelineFile code(Path file, Submission running, boolean forks) throws IOException {
+    PipelineFile code = PipelineFile.of(file);
+    ScriptUrls.refuseGuesses(
+        running,
+        code.script(),
+        forks,
+        new GivenUrls(Pairs.of("--in", inputs), Pairs.of("--out", outputs)));
+    return code.after(running, forks);
+  }
 
   interface Request {
     PipelineStatus send(Upgrade change) throws IOException;

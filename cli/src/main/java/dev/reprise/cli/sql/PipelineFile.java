@@ -60,6 +60,11 @@ public record PipelineFile(
         script);
   }
 
+  /** Its inputs, with those that a command gives in their place. */
+  public Map<String, String> inputsWith(Map<String, String> given) {
+    return overridden(inputs, ScriptUrls.fittedTo(inputs, given));
+  }
+
   /** A script's URLs, with those from the command line in their place. */
   public static Map<String, String> overridden(
       Map<String, String> urls, Map<String, String> given) {

@@ -2,10 +2,18 @@ package dev.reprise.cli.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.internal.Scripted;
+import dev.reprise.client.ScriptUrls;
+import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.GivenUrls;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +37,46 @@ class PipelineFileTest {
     assertThat(now.sourceDigest()).isEqualTo(stored.sourceDigest());
     assertThat(stored.dueToBeCompiled()).isTrue();
     assertThat(now.dueToBeCompiled()).isFalse();
+  }
+
+  @Test
+  void aForkGetsOnlyAGroupThatItsScriptHasChanged() {
+    var fork =
+        new Submission(
+                "q",
+                Checked.describe("code"),
+                Map.of(),
+                Map.of("t", "kafka://h/t"),
+                Map.of(),
+                1,
+                List.of())
+            .withAncestry(new Ancestry("p-1", List.of("p"), List.of()))
+            .withFile(inGroup("first"));
+    assertThat(ScriptUrls.after(fork, inGroup("first"), false).inputs())
+        .containsEntry("t", "kafka://h/t");
+    assertThat(ScriptUrls.after(fork, inGroup("second"), false).inputs())
+        .containsEntry("t", "kafka://h/t?group=second");
+  }
+
+  private static CodeFile inGroup(String group) {
+    return new CodeFile(
+        "a.sql", group, new GivenUrls(Map.of("t", "kafka://h/t?group=" + group), Map.of()));
+  }
+
+  /** Until the level is raised, the command of 0.5.0 may ask any script for its parts. */
+  @Test
+  void aScriptsPartsNeedNoClassThatTheLastReleaseLacks() {
+    assertThat(Scripted.Part.class.getConstructors())
+        .singleElement()
+        .satisfies(it ->
+            assertThat(it.getParameterTypes())
+                .containsExactly(
+                    String.class,
+                    boolean.class,
+                    String.class,
+                    String.class,
+                    List.class,
+                    String.class));
   }
 
   private CodeFile withJar(int content, long builtAt) throws IOException {

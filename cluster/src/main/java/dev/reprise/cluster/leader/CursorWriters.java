@@ -2,18 +2,16 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.client.CursorSurvey;
 import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.Environment;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Submission;
-import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -125,17 +123,7 @@ final class CursorWriters {
   }
 
   private static Map<String, Cursor> cursors(History history, String input) {
-    Map<String, Cursor> cursors = new TreeMap<>();
-    for (TaskSnapshot task : history.snapshots()) {
-      if (task.operator().equals(input)) {
-        for (Position at : task.positions()) {
-          cursors.put(
-              at.nameIn(history.committed().plan().operator(input)),
-              new Cursor(at.offset(), Objects.requireNonNullElse(at.note(), "")));
-        }
-      }
-    }
-    return cursors;
+    return CursorSurvey.cursorsOf(input, history.committed().plan(), history.snapshots());
   }
 
   void close() {

@@ -86,9 +86,12 @@ final class Housekeeper {
 
   /** When an ended pipeline next needs it, or null if it is not done for now. */
   @Nullable Long nextDue(History history) {
-    return sweeper.done(history) && !reserver.running() && !full() && !guard.keepsFromAging(history)
-        ? RestPolicy.nextDue(history, context.env.wallMillis())
-        : null;
+    if (!sweeper.done(history) || reserver.running() || full()) {
+      return null;
+    }
+    return guard.keepsFromAging(history)
+        ? Long.MAX_VALUE
+        : RestPolicy.nextDue(history, context.env.wallMillis());
   }
 
   /** Adds what has expired or been collected. It seldom causes a write unless {@code writing}. */

@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreGuard {
   private static final int TOKEN_DIGITS = 12;
-  private static final long LONGEST_RESPITE_MILLIS = 7 * 86_400_000L;
 
   /** What the store says of itself, outside the manifest. */
   record Evidence(String home, List<Footprint> reported) {}
@@ -46,7 +45,7 @@ final class RestoreGuard {
   private final BlockingJob job;
   private final Set<Footprint> reported = new CopyOnWriteArraySet<>();
   private final Set<Checked> checked = ConcurrentHashMap.newKeySet();
-  private final long beganAt;
+
   private String home = "";
 
   /** Nodes report before they join, and commands before they upgrade. */
@@ -58,7 +57,7 @@ final class RestoreGuard {
   RestoreGuard(Context context, String pipeline, Runnable wake) {
     this.context = context;
     this.pipeline = pipeline;
-    beganAt = context.now();
+
     job = new BlockingJob(context, "look for signs of a restore", wake);
     heardMembers = Set.copyOf(context.roster().members());
   }
@@ -104,11 +103,9 @@ final class RestoreGuard {
     return AwaitedRestore.reason(history, home, reported);
   }
 
-  /**
-   * A backup may be older than its retention. But a pipeline that has ended may never be restored.
-   */
+  /** A backup may be older than its retention, and may wait for any time. */
   boolean keepsFromAging(History history) {
-    return context.now() - beganAt < LONGEST_RESPITE_MILLIS && problem(history) != null;
+    return problem(history) != null;
   }
 
   /** The time of day by which stored data comes of age. At 0, none does. */

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.client.CursorSurvey;
 import dev.reprise.client.EndpointSurvey;
 import dev.reprise.client.MarkSurvey;
 import dev.reprise.client.ZoneSurvey;
@@ -118,7 +119,11 @@ final class Endpoints {
     if (marks != null) {
       reply.write(Json.bytes(new MarkSurvey.Answer(marks(marks))));
     }
-    return survey != null || zones != null || marks != null;
+    CursorSurvey cursors = CursorSurvey.in(query);
+    if (cursors != null) {
+      reply.write(Json.bytes(cursors.answer()));
+    }
+    return survey != null || zones != null || cursors != null || marks != null;
   }
 
   List<Footprint> marks(MarkSurvey survey) throws IOException {

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,14 +130,18 @@ final class KeptFootprints {
     }
   }
 
-  /** Tells the store of the commits that it has lost. Call it before the node joins. */
-  void reportLosses() throws IOException {
+  /**
+   * Tells the store of the commits that it has lost. Returns whether there are any. Call it before
+   * the node joins.
+   */
+  boolean reportLosses() throws IOException {
+    var any = new AtomicBoolean();
     Parallel.forEach(
         Thread::startVirtualThread,
         disk.list("", ""),
         file -> {
           try {
-            reportLoss(file.name());
+            reportLoss(file.name(), any);
           } catch (IOException | RuntimeException e) {
             LOG.warn(
                 "Can't check whether the store has lost commits of {}: {}",
@@ -144,10 +149,11 @@ final class KeptFootprints {
                 e.toString());
           }
         });
+    return any.get();
   }
 
   /** A lost fork and a later one of its name are of one family, so only their ids differ. */
-  private void reportLoss(String file) throws IOException {
+  private void reportLoss(String file, AtomicBoolean reported) throws IOException {
     Footprint footprint = VersionedJson.open(file, disk.read(file), Footprint.class);
     String uniqueName = file.endsWith(TASKS) ? file.substring(0, file.lastIndexOf(TASKS)) : file;
     String pipeline = footprint.stamp().pipeline();
@@ -157,6 +163,7 @@ final class KeptFootprints {
         && !footprint.stamp().isOf(history)
         && footprint.awaitsRestore(history)) {
       footprint.report(store, pipeline);
+      reported.set(true);
     }
   }
 

@@ -161,12 +161,18 @@ public final class Node implements AutoCloseable {
     var folder = new NodeFolder(dir);
     folder.prepare();
     Store opened = own(Stores.open(options.store()));
+    var mount = new StoreMount(opened, folder.mount());
+    mount.refuseIfAway();
     StoreCopy.checkSealed(opened);
     refuseIfTooOld(opened);
     EarlierRelease.awaitEnd(opened);
     OriginalStore.refuseIfRunning(opened, options.patience());
     Store store = Padding.spendOn(opened, () -> probe(opened));
+    if (!store.has(Secret.OBJECT)) {
+      StoreCopy.noteNewSecret(store);
+    }
     Secret secret = Secret.readOrCreate(store);
+    mount.note();
     keyring = new Keyring(store);
     JarCache jars = new JarCache(store, folder.code());
     var logDisk =
@@ -177,7 +183,7 @@ public final class Node implements AutoCloseable {
     var footprints =
         new KeptFootprints(store, own(new DirectoryStore(folder.footprints())), secret);
     parts.push(() -> footprints.close(stopLimits.notes()));
-    footprints.reportLosses();
+    keyring.suspendIfRestored(footprints.reportLosses());
     var live =
         new LiveEnvironment(
             store,

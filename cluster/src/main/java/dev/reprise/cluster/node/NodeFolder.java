@@ -19,6 +19,10 @@ public record NodeFolder(Path dir) {
     return dir.resolve("waiting-logs");
   }
 
+  Path mount() {
+    return dir.resolve("store-mount");
+  }
+
   Path footprints() {
     return dir.resolve("footprints");
   }

@@ -16,6 +16,7 @@ import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.FileTrees;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Retention;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -353,7 +354,11 @@ class AwaitedRestoreTest {
       cluster.client.restorer().restore("p", WHOLE);
       assertThat(manifest.read().epoch(ended.lastEpoch()))
           .hasValueSatisfying(it -> assertThat(it.commitChange()).isPositive());
-      assertThat(cluster.client.status("p").holds()).hasSize(1);
+      assertThat(manifest.read().holds())
+          .singleElement()
+          .matches(
+              it -> it.untilMillis() > System.currentTimeMillis() + Retention.DEFAULT.millis() / 2);
+      cluster.client.checkMayForget("p");
       fork(cluster.client, "next");
     }
   }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
 import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.Batching;
+import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a place has had from a relative, a namesake, or the pipeline's own past. */
 @Tag("slow")
@@ -80,6 +84,41 @@ class FamilyPlacesTest {
   }
 
   @Test
+  void aPlaceThatWasLeftStaysAheadOnceItsEpochsHaveGoneAndForAFork() throws Exception {
+    client.stop("p");
+    client.upgrade("p", to(dir.resolve("redo"), 1, false));
+    var manifest = new Manifest(cluster.store, "p");
+    long copy = manifest.read().lastEpoch();
+    eventually(() -> {
+      client.purge("p", Instant.EPOCH, Instant.now());
+      return manifest.read().epoch(copy - 1).isEmpty();
+    });
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.upgrade("p", to(table.url(), 0, false)))
+        .withMessageContaining("before it stepped back");
+    client.cancel("p");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("p", "q", to(table.url(), 0, false)))
+        .withMessageContaining("before it stepped back");
+    client.fork("p", "q", to(dir.resolve("redo"), 0, false));
+  }
+
+  @Test
+  void aPipelineThatARestoreHasLostIsNotSubmittedToItsPlaceAgainUnasked() throws Exception {
+    Restores.backUp(dir.resolve("store"), dir.resolve("backup"));
+    Job newer = table.job("newer", "table://" + Files.createDirectory(dir.resolve("its")), "out");
+    client.submit(newer);
+    table.awaitPublished(client, "newer");
+    stop();
+    Restores.putBack(dir.resolve("backup"), dir, false);
+    start();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.submit(newer))
+        .withMessageContaining("--republish");
+    assertThat(client.submit(newer, true).name()).isEqualTo("newer");
+  }
+
+  @Test
   void aForkTakesItsParentsPlaceOnlyOnceThatHasEnded() throws Exception {
     client.fork("p", "q", to(dir.resolve("trial"), 0, false));
     assertThatIllegalArgumentException()
@@ -133,8 +172,12 @@ class FamilyPlacesTest {
     assertThat(Restores.refusal(client, "p", Restores.REPUBLISH)).isNull();
   }
 
-  @Test
-  void aTableShowsThatARollbackLostAFileWhichGaveNoOutput() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableShowsThatARollbackLostAFileWhichGaveNoOutput(boolean atOnce) throws Exception {
+    if (atOnce) {
+      client.upgrade("p", to(table.url() + "?delivery=at-least-once", 0, false));
+    }
     stop();
     Path snapshot = Restores.copy(dir.resolve("store"), dir.resolve("snapshot"));
     Path silent = Files.writeString(dir.resolve("in/silent.jsonl"), "{\"n\":-1}\n");

@@ -58,18 +58,21 @@ final class Table {
   }
 
   void submitEmpty(ClusterClient client, String url, String output) throws Exception {
+    client.submit(job("p", url, output));
+  }
+
+  Job job(String name, String url, String output) throws Exception {
     Path services = Files.createDirectories(dir.resolve("library/META-INF/services"));
     Files.writeString(services.resolve(Connector.class.getName()), code.getName());
-    client.submit(
-        new Job(
-            "p",
-            PipelineJar.of(dir, code, dir.resolve("library")),
-            Map.of("output", output),
-            Map.of("rows", input.getParent() + "?follow=true"),
-            Stream.of(output.split(",", -1)).collect(toMap(name -> name, _ -> url)),
-            1,
-            Duration.ofMillis(100),
-            null));
+    return new Job(
+        name,
+        PipelineJar.of(dir, code, dir.resolve("library")),
+        Map.of("output", output),
+        Map.of("rows", input.getParent() + "?follow=true"),
+        Stream.of(output.split(",", -1)).collect(toMap(it -> it, _ -> url)),
+        1,
+        Duration.ofMillis(100),
+        null);
   }
 
   void send() throws IOException {

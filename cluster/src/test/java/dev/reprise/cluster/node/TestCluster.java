@@ -35,7 +35,7 @@ final class TestCluster implements AutoCloseable {
   static final Patience PATIENT = new Patience(120_000);
 
   /** Tests read and change what a closed node has left, so it must have finished writing. */
-  private static final StopLimits UNHURRIED =
+  static final StopLimits UNHURRIED =
       new StopLimits(Duration.ofSeconds(30), Duration.ofSeconds(30), Duration.ofSeconds(30));
 
   final List<Node> nodes = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.pipelines;
 
+import dev.reprise.api.Message;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Address;
@@ -42,6 +43,17 @@ public final class Batching implements PipelineDefinition, Connector {
   }
 
   private record Table(Path epochs) implements BatchSink, Sink.Marks {
+    @Override
+    public Writer writer() {
+      return new Writer() {
+        @Override
+        public void accept(String id, Message message) {}
+
+        @Override
+        public void flush() {}
+      };
+    }
+
     @Override
     public Marks marks() {
       return this;

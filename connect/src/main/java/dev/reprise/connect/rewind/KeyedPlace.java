@@ -158,7 +158,10 @@ public final class KeyedPlace {
         published.between(copy.epoch(), epoch, sides.later()::add);
       }
       String others = read(sides.held()::add);
-      difference.compare(sides, !holdsMessages && sides.copied().count() > 0);
+      difference.compare(
+          sides,
+          !holdsMessages
+              && (sides.copied().count() > 0 || sink.mergesSpellings(StagedRows.schemaOf(rows))));
       if (difference.differing() == 0) {
         return 0;
       } else if (!unshared && !others.equals(copy == null ? "" : copy.others())) {

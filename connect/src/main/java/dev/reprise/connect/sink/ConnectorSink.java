@@ -60,16 +60,20 @@ public final class ConnectorSink implements PartSink {
     this.threads = threads;
     atOnce = OutputUrl.parse(to.url()).atOnce();
     loaded = opener.open(submission, to.output(), to.url());
-    marks = atOnce ? null : loaded.sink().marks();
+    marks = loaded.sink().marks();
   }
 
   Sink sink() {
     return loaded.sink();
   }
 
+  /**
+   * Records that are sent at once come with no mark, though their place can still {@link #note} a
+   * commit.
+   */
   @Override
   public boolean keepsMarks() {
-    return marks != null;
+    return marks != null && !atOnce;
   }
 
   @Override

@@ -95,7 +95,7 @@ public sealed interface Logic {
       KeyedFlow.@Nullable OnTimer<K, S, R> onEnd)
       implements Keyed {
     /** A field's property, since one of the schema's own would count as another type. */
-    private static final String LIFETIME = "lifetime_ms";
+    public static final String LIFETIME = "lifetime_ms";
 
     /** How long the state that has this schema lives, or {@link Long#MAX_VALUE}. */
     public static long lifetimeOf(Schema state) {

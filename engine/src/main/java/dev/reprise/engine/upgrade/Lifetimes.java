@@ -31,6 +31,27 @@ public final class Lifetimes {
         : FOR_EVER;
   }
 
+  /** Whether release 0.2.0 planned it, and so may have left out a lifetime that its code has. */
+  public static boolean mayBeUnstated(Plan.Operator operator) {
+    return operator.kind() == Plan.Kind.PROCESS
+        && operator.rules() == 0
+        && of(operator) == FOR_EVER
+        && TreeSchemas.isWithFields(StateUpgrade.parse(operator.stateSchema()));
+  }
+
+  /** A stored plan, with the lifetimes that its code has when it is planned today. */
+  public static Plan stated(Plan stored, Plan today) {
+    return stored.withStateSchemas(operator -> {
+      long lifetime = mayBeUnstated(operator) ? of(today.operator(operator.name())) : FOR_EVER;
+      if (lifetime == FOR_EVER) {
+        return operator.stateSchema();
+      }
+      Schema state = StateUpgrade.parse(operator.stateSchema());
+      state.getFields().getFirst().addProp(Logic.Processed.LIFETIME, lifetime);
+      return state.toString();
+    });
+  }
+
   /** Refuses to have state begin to expire while there is no time for it to count from. */
   public static void checkAsNew(Plan.Operator was, Plan.Operator is, List<TaskSnapshot> all) {
     List<TaskSnapshot> own = all.stream().filter(it -> it.operator().equals(is.name())).toList();

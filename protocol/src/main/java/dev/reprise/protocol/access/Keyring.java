@@ -8,14 +8,20 @@ import dev.reprise.protocol.net.Credentials;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.NotPermitted;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
+import dev.reprise.store.StoreHome;
+import dev.reprise.store.backup.RestoreSigns;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,8 +29,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's present secret and its tokens. Each change to them creates the next {@code
@@ -40,11 +48,36 @@ public final class Keyring implements Credentials {
 
   private static final String FOLDER = Store.PRIVATE + "keys/";
 
-  record Stored(long number, int generation, String salt, List<AccessToken> tokens) {
-    static final Stored FIRST = new Stored(0, 0, "", List.of());
+  /**
+   * What is known of the store's restores. Release 0.5.0 drops it, which revokes the suspended
+   * tokens.
+   *
+   * @param homes where the valid tokens are known to be up to date
+   * @param signs those {@link RestoreSigns} for which tokens have been suspended
+   * @param suspended the tokens from before a restore, which a lost history may have revoked
+   */
+  record Restores(List<String> homes, List<String> signs, List<AccessToken> suspended) {
+    static final Restores NONE = new Restores(List.of(), List.of(), List.of());
 
-    Stored with(Stream<AccessToken> others) {
-      return new Stored(number + 1, generation, salt, others.toList());
+    Restores without(Predicate<AccessToken> gone) {
+      return new Restores(homes, signs, suspended.stream().filter(gone.negate()).toList());
+    }
+  }
+
+  record Stored(
+      long number,
+      int generation,
+      String salt,
+      List<AccessToken> tokens,
+      @Nullable Restores storedRestores) {
+    static final Stored FIRST = new Stored(0, 0, "", List.of(), null);
+
+    Restores restores() {
+      return storedRestores == null ? Restores.NONE : storedRestores;
+    }
+
+    Stored with(Stream<AccessToken> others, Restores now) {
+      return new Stored(number + 1, generation, salt, others.toList(), now);
     }
 
     boolean has(String name) {
@@ -57,7 +90,9 @@ public final class Keyring implements Credentials {
           .findAny()
           .orElseThrow(() ->
               new CompletionException(
-                  new NotPermitted("the token has been revoked, or is of another cluster")));
+                  new NotPermitted(
+                      "the token has been revoked, or is of another cluster, or a restore has"
+                          + " suspended it")));
     }
   }
 
@@ -149,11 +184,14 @@ public final class Keyring implements Credentials {
           "a token's name has up to 100 letters, digits and the signs ._@+-");
     }
     var token = AccessToken.draw(name, grants);
+    lookForRestores();
     change(keys -> {
       if (keys.has(name)) {
         throw new IllegalArgumentException(name + " has a token already; revoke it first");
       }
-      return keys.with(Stream.concat(keys.tokens.stream(), Stream.of(token)));
+      return keys.with(
+          Stream.concat(keys.tokens.stream(), Stream.of(token)),
+          keys.restores().without(it -> it.name().equals(name)));
     });
     Thread.sleep(TOKENS_CACHED);
     return token;
@@ -162,25 +200,107 @@ public final class Keyring implements Credentials {
   /** No node begins a request for the token once this has returned. */
   public void revoke(String name) throws IOException, InterruptedException {
     change(keys -> {
-      if (!keys.has(name)) {
+      if (!keys.has(name)
+          && keys.restores().suspended.stream().noneMatch(it -> it.name().equals(name))) {
         throw new IllegalArgumentException(
             "no token is called '" + name + "'; `reprise token list` names them");
       }
-      return keys.with(keys.tokens.stream().filter(it -> !it.name().equals(name)));
+      return keys.with(
+          keys.tokens.stream().filter(it -> !it.name().equals(name)),
+          keys.restores().without(it -> it.name().equals(name)));
+    });
+    Thread.sleep(TOKENS_CACHED);
+  }
+
+  /** The tokens that no node takes until they are {@linkplain #reinstate reinstated}. */
+  public List<AccessToken> suspended() {
+    return last.keys.restores().suspended;
+  }
+
+  /**
+   * Suspends every token if the store has gone back since they were known to be valid.
+   *
+   * @param lostCommits whether it is known to have lost some, though it may be at its home
+   */
+  public void suspendIfRestored(boolean lostCommits) throws IOException {
+    Stored keys = read(store).keys;
+    if (!keys.tokens.isEmpty()
+        && (lostCommits || !keys.restores().homes.contains(StoreHome.of(store)))) {
+      lookForRestores();
+      last = read(store);
+    }
+  }
+
+  private void lookForRestores() throws IOException {
+    String home = StoreHome.of(store);
+    List<String> homes = read(store).keys.restores().homes;
+    Set<String> signs = RestoreSigns.of(store, home, !homes.isEmpty() && !homes.contains(home));
+    try {
+      change(keys -> {
+        Restores was = keys.restores();
+        boolean isNews =
+            !signs.isEmpty()
+                && Collections.disjoint(signs, was.signs)
+                && Collections.disjoint(signs, was.homes);
+        var now =
+            new Restores(
+                union(was.homes, List.of(home)),
+                union(was.signs, signs),
+                isNews ? union(was.suspended, keys.tokens) : was.suspended);
+        return now.equals(was)
+            ? keys
+            : keys.with(isNews ? Stream.empty() : keys.tokens.stream(), now);
+      });
+    } catch (StoreFull e) {
+      if (!signs.isEmpty()) { // Otherwise the note would only have spared the next look.
+        throw e;
+      }
+    }
+  }
+
+  private static <T> List<T> union(List<T> some, Collection<T> more) {
+    return Stream.concat(some.stream(), more.stream()).distinct().toList();
+  }
+
+  /** Every node takes these suspended tokens again once this has returned. */
+  public void reinstate(List<String> names) throws IOException, InterruptedException {
+    Predicate<AccessToken> chosen = it -> names.contains(it.name());
+    change(keys -> {
+      Restores restores = keys.restores();
+      Stored next =
+          keys.with(
+              Stream.concat(keys.tokens.stream(), restores.suspended.stream().filter(chosen)),
+              restores.without(chosen));
+      for (String name : names) {
+        if (!next.has(name)) {
+          throw new IllegalArgumentException(
+              "no token is called '" + name + "'; `reprise token list` names them");
+        }
+      }
+      return next;
     });
     Thread.sleep(TOKENS_CACHED);
   }
 
   /** A node learns of the new secret from the first process that shows it. */
   public void changeSecret() throws IOException {
-    change(
-        keys -> new Stored(keys.number + 1, keys.generation + 1, Secret.randomKey(), keys.tokens));
+    change(keys ->
+        new Stored(
+            keys.number + 1,
+            keys.generation + 1,
+            Secret.randomKey(),
+            keys.tokens,
+            keys.storedRestores));
   }
 
   private void change(UnaryOperator<Stored> edit) throws IOException {
     Stored next;
     do {
-      next = edit.apply(read(store).keys);
+      Stored keys = read(store).keys;
+      next = edit.apply(keys);
+      if (next.equals(keys)) {
+        return;
+      }
     } while (!store.create(FOLDER + Layout.number(next.number), VersionedJson.seal(next)));
   }
 

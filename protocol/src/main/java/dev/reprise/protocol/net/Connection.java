@@ -52,7 +52,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
     this.channel = channel;
     this.link = link;
     if (transport.credentials().own().token() != Credential.NO_TOKEN) {
-      closeReason = "it refused the token, which has been revoked or is of another cluster";
+      closeReason =
+          "it refused the token, which has been revoked or is of another cluster, or which a"
+              + " restore has suspended";
     }
   }
 

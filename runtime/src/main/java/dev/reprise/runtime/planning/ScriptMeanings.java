@@ -57,7 +57,11 @@ record ScriptMeanings(
   }
 
   private @Nullable String misfit(Plan before, Plan after) {
+    Map<String, Scripted.Basis> earlier = was.bases();
+    Map<String, Scripted.Basis> later = is.bases();
     for (Scripted.Part part : is.parts()) {
+      Scripted.Basis had = earlier.get(part.id());
+      Scripted.Basis has = later.get(part.id());
       Scripted.Part old =
           was.parts().stream()
               .filter(it -> it.name().equals(part.name()) && it.output() == part.output())
@@ -65,10 +69,10 @@ record ScriptMeanings(
               .orElse(null);
       String updater = part.updatedBy().stream().filter(atRisk::contains).findFirst().orElse(null);
       boolean hasState = !part.output() && atRisk.contains(part.name());
-      boolean byKey = part.basis() == null ? part.output() : part.basis().byKey();
+      boolean byKey = has == null ? part.output() : has.byKey();
       if (old != null
           && hasState
-          && !(basis(old, part).meaning().equals(basis(part, old).meaning())
+          && !(basis(old, had, has).meaning().equals(basis(part, has, had).meaning())
               && storedFields(before, part).equals(storedFields(after, part)))) {
         return ("%1$s can't carry on from its snapshot, since it or its input has another"
                 + " meaning.\n"
@@ -88,7 +92,7 @@ record ScriptMeanings(
           && !kept.contains(part.name())
           && (old == null
               ? !byKey
-              : !basis(old, part).updates().equals(basis(part, old).updates()))) {
+              : !basis(old, had, has).updates().equals(basis(part, has, had).updates()))) {
         return ("%1$s (%2$s) %3$s, so %4$s would retract rows that %1$s never had. To start %4$s"
                 + " afresh too, rename it and add --drop %4$s. To go on all the same, add"
                 + " --keep-state %4$s")
@@ -99,7 +103,7 @@ record ScriptMeanings(
                 updater);
       }
       if (old != null && (hasState || (updater != null && !kept.contains(part.name())))) {
-        String function = changedFunction(old, part, hasState);
+        String function = changedFunction(had, has, hasState);
         if (function != null) {
           return ("%1$s (%2$s) can't carry on, since the code of %3$s has changed. To start it"
                   + " afresh, rename it with SELECT /*+ NAME('other') */ and add --drop %4$s."
@@ -114,15 +118,15 @@ record ScriptMeanings(
   }
 
   /** What a part has that can be compared with another version of it. */
-  private static Scripted.Basis basis(Scripted.Part part, Scripted.Part other) {
-    return part.basis() != null && other.basis() != null
-        ? part.basis()
+  private static Scripted.Basis basis(
+      Scripted.Part part, Scripted.@Nullable Basis own, Scripted.@Nullable Basis other) {
+    return own != null && other != null
+        ? own
         : new Scripted.Basis(part.meaning(), part.updates(), List.of(), List.of(), false);
   }
 
-  private @Nullable String changedFunction(Scripted.Part old, Scripted.Part part, boolean ofState) {
-    Scripted.Basis before = old.basis();
-    Scripted.Basis now = part.basis();
+  private @Nullable String changedFunction(
+      Scripted.@Nullable Basis before, Scripted.@Nullable Basis now, boolean ofState) {
     if (now == null) {
       return null;
     }

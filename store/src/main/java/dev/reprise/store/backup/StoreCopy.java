@@ -48,6 +48,9 @@ public final class StoreCopy {
   /** The URL at which the cluster that was copied has its store. */
   private static final String ORIGINAL = "copy/original";
 
+  /** The {@link StoreHome} at which the store was last given a new secret. */
+  private static final String APART = "copy/apart";
+
   /** No store has this home, so the copy's pipelines wait wherever it is put. */
   private static final String NO_HOME = "backup";
 
@@ -188,6 +191,20 @@ public final class StoreCopy {
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
+  }
+
+  /**
+   * Call it before a store gets a secret. If it has had another, its original may still be running.
+   */
+  public static void noteNewSecret(Store store) throws IOException {
+    if (!Manifest.pipelines(store).isEmpty()) {
+      store.put(APART, ByteBuffer.wrap(StoreHome.of(store).getBytes(UTF_8)));
+    }
+  }
+
+  /** Whether a copy has been given a secret of its own, in order to run beside its original. */
+  public static boolean isSetApart(Store copy) throws IOException {
+    return copy.has(APART) && new String(copy.read(APART), UTF_8).equals(StoreHome.of(copy));
   }
 
   /** Where the store was from which a copy descends. Any other store has no such URL. */

@@ -1,6 +1,7 @@
 package dev.reprise.store.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,17 +9,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param digest equal for two builds of the same code, whenever they were made
  * @param urls those that a script gives its tables. Release 0.5.0 stores none, and may drop them
+ * @param mended what a repair replaced, until other code is given. Release 0.5.0 may drop that too
  */
 public record CodeFile(
     String name,
     String digest,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GivenUrls urls) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GivenUrls urls,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Mended mended) {
+  /**
+   * The {@link #sourceDigest} and the parameters of a version that had a bug, and those of its fix.
+   */
+  public record Mended(
+      String sourceDigest, Map<String, String> parameters, Map<String, String> fixed) {}
+
+  public CodeFile(String name, String digest, @Nullable GivenUrls urls) {
+    this(name, digest, urls, null);
+  }
+
   public CodeFile(String name, String digest) {
     this(name, digest, null);
   }
 
   public CodeFile withUrls(GivenUrls its) {
-    return new CodeFile(name, digest, its);
+    return new CodeFile(name, digest, its, mended);
+  }
+
+  /** As the code with which a version was repaired, with these parameters. */
+  public CodeFile mending(Submission faulty, Map<String, String> parameters) {
+    CodeFile was = faulty.file();
+    return new CodeFile(
+        name,
+        digest,
+        urls,
+        new Mended(was == null ? "" : was.sourceDigest(), faulty.parameters(), parameters));
   }
 
   /**

@@ -279,7 +279,9 @@ public record History(
       return "it has not ended";
     } else if (published < lastEpoch || cursorsOwed) {
       return "it has yet to publish, or to tell its inputs where it ended";
-    } else if (holds.stream().anyMatch(hold -> hold.untilMillis() > nowMillis)) {
+    } else if (holds.stream()
+        .anyMatch(hold ->
+            hold.untilMillis() > nowMillis && !hold.equals(Hold.ofLastState(hold.untilMillis())))) {
       return "it has a hold";
     }
     return null;

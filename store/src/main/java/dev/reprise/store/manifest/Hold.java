@@ -19,6 +19,14 @@ public record Hold(
     this(fromMillis, toMillis, untilMillis, null);
   }
 
+  /**
+   * One that covers no epoch. It keeps the last state of a pipeline that has ended, until that is
+   * deleted on purpose.
+   */
+  public static Hold ofLastState(long untilMillis) {
+    return new Hold(0, 0, untilMillis);
+  }
+
   /** Whether either replaces the other. A backup has one hold, whatever its range. */
   public boolean sameRange(Hold other) {
     return Objects.equals(backup, other.backup)

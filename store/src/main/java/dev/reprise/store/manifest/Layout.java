@@ -55,6 +55,11 @@ public final class Layout {
     return pipeline(pipeline) + "footprints/";
   }
 
+  /** Notes of the places that its outputs left as it stepped back. */
+  public static String left(String pipeline) {
+    return pipeline(pipeline) + "left/";
+  }
+
   /** The copies of its outputs' tables, which only a backup keeps. */
   public static String tables(String pipeline) {
     return pipeline(pipeline) + "tables/";

@@ -502,4 +502,21 @@ public final class Manifest {
         .map(Long::parseLong)
         .orElse(0L);
   }
+
+  /** The histories of all that a store has. */
+  public static List<History> everyPipeline(Store store) throws IOException {
+    return Parallel.map(
+            Thread::startVirtualThread, pipelines(store), it -> readUnlessDamaged(store, it))
+        .stream()
+        .filter(it -> it.state() != History.State.ABSENT)
+        .toList();
+  }
+
+  private static History readUnlessDamaged(Store store, String pipeline) throws IOException {
+    try {
+      return new Manifest(store, pipeline).read();
+    } catch (Damaged _) {
+      return History.EMPTY; // It must not stand in the way of every other pipeline.
+    }
+  }
 }

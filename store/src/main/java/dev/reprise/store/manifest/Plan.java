@@ -245,6 +245,27 @@ public record Plan(int keyGroups, List<Operator> operators) {
             byOutput.apply(it.target)));
   }
 
+  /** The same graph, with each operator's {@link Operator#stateSchema}. */
+  public Plan withStateSchemas(Function<Operator, @Nullable String> schemas) {
+    return new Plan(
+        keyGroups,
+        operators.stream()
+            .map(it ->
+                new Operator(
+                    it.name,
+                    it.kind,
+                    it.parallelism,
+                    it.inputSchema,
+                    it.keySchema,
+                    schemas.apply(it),
+                    it.ports,
+                    it.partitions,
+                    it.encoding,
+                    it.rules,
+                    it.unsigned))
+            .toList());
+  }
+
   private Plan withSinks(UnaryOperator<Port> change) {
     return new Plan(
         keyGroups,

@@ -4,16 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.RestoreChoice;
 import dev.reprise.faults.kafka.accounts.Accounts;
 import dev.reprise.faults.rig.Wait;
 import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.fixtures.PostgresServer;
+import dev.reprise.protocol.net.Secret;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -46,6 +52,63 @@ class PostgresIT {
     try (var _ = server) {
       rig.close();
     }
+  }
+
+  @Test
+  void aCopyBesideItsOriginalLeavesThatItsSlotAndItsGroup() throws Exception {
+    server.sql(
+        "CREATE TABLE drilled (n int PRIMARY KEY); ALTER TABLE drilled REPLICA IDENTITY FULL;"
+            + " INSERT INTO drilled VALUES (1)");
+    rig.topics("drill", 1);
+    Path script =
+        Files.writeString(
+            dir.resolve("drill.sql"),
+            """
+            CREATE TABLE db (n INT) WITH ('connector' = 'postgres-cdc', 'hostname' = '127.0.0.1', 'port' = '%d',
+              'database-name' = 'postgres', 'schema-name' = 'public', 'table-name' = 'drilled', 'username' = 'postgres');
+            CREATE TABLE topic (n INT) WITH ('connector' = 'kafka', 'topic' = 'drill-in', 'format' = 'json',
+              'properties.bootstrap.servers' = '%s', 'properties.group.id' = 'live', 'scan.startup.mode' = 'earliest-offset');
+            CREATE TABLE copied (n INT) WITH ('connector' = 'filesystem', 'path' = '%s/drill', 'format' = 'debezium-json');
+            INSERT INTO copied SELECT n FROM db UNION ALL SELECT n FROM topic;
+            """
+                .formatted(server.port(), rig.broker.address(), dir));
+    reprise("submit", script, "--name=drill", "--epoch=300ms", "--parallelism=1");
+    Rig.eventually(() -> rig.client.status("drill").sourceRecords() == 1);
+    rig.client.stop("drill");
+    server.sql("SELECT pg_copy_logical_replication_slot('reprise_drill_db', 'spare')");
+    String slot =
+        rig.client.running("drill").inputs().get("db") + "&publication=reprise_drill_db&slot=";
+    assertThatThrownBy(() ->
+            reprise(
+                "fork",
+                "drill",
+                "trial",
+                "--in=db=" + slot + "absent",
+                "--out=copied=" + dir + "/trial"))
+        .hasMessageContaining("the slot absent");
+
+    reprise("backup", dir.resolve("copy"));
+    try (Store copy = Stores.open(dir + "/copy")) {
+      copy.delete(Secret.OBJECT);
+      reprise("cluster", "up", "--nodes=1", "--dir", dir.resolve("beside"), "--store", copy.url());
+      try (var client = ClusterClient.connect(copy)) {
+        var elsewhere = Map.of("copied", dir + "/elsewhere");
+        assertThatThrownBy(() ->
+                client
+                    .restorer()
+                    .restore("drill", new RestoreChoice(elsewhere, Map.of(), false, false, false)))
+            .hasMessageContaining("replication slot");
+        client
+            .restorer()
+            .restore(
+                "drill",
+                new RestoreChoice(elsewhere, Map.of("db", slot + "spare"), false, false, false));
+        assertThat(client.running("drill").inputs().get("topic")).doesNotContain("group=live");
+      } finally {
+        reprise("cluster", "down", "--dir", dir.resolve("beside"));
+      }
+    }
+    rig.client.cancel("drill");
   }
 
   @Test

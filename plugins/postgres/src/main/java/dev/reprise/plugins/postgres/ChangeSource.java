@@ -259,6 +259,20 @@ final class ChangeSource implements Source {
     }
   }
 
+  /** Refuses a slot that lacks changes which follow these cursors. */
+  void checkSlot(Map<String, Cursor> cursors) throws IOException {
+    var changes = ChangePosition.of(cursors.getOrDefault(CHANGES, Cursor.START));
+    var read =
+        changes.isStart() ? ChangePosition.of(cursors.getOrDefault(ROWS, Cursor.START)) : changes;
+    if (!read.isStart()) {
+      try (Connection connection = connect(url, Map.of())) {
+        slot.checkHolds(connection, read);
+      } catch (SQLException e) {
+        throw url.failure(e);
+      }
+    }
+  }
+
   void dropSlot() throws IOException {
     try (Connection connection = connect(url, Map.of())) {
       slot.drop(connection);

@@ -5,6 +5,7 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.InputRules;
 import dev.reprise.api.connect.Source;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 
 /** Opens {@code postgres-cdc://HOST:PORT/DATABASE/TABLE}: a table's rows, and then its changes. */
@@ -22,6 +23,11 @@ public final class PostgresCdcConnector implements Connector {
   @Override
   public InputRules inputRules() {
     return new SlotRules();
+  }
+
+  @Override
+  public void checkCursors(Address input, Map<String, Source.Cursor> cursors) throws IOException {
+    new ChangeSource(input).checkSlot(cursors);
   }
 
   /** It is not dropped, since a fork may yet carry on from it. */

@@ -9,7 +9,6 @@ import dev.reprise.sql.plan.syntax.Place;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -31,6 +30,7 @@ final class PipelineOutline {
   final Map<String, String> inputs = new TreeMap<>();
   final Map<String, String> outputs = new TreeMap<>();
   private final Map<String, Scripted.Part> parts = new LinkedHashMap<>();
+  private final Map<String, Scripted.Basis> bases = new LinkedHashMap<>();
   private final Map<String, String> written = new TreeMap<>();
   private final StringBuilder text = new StringBuilder();
 
@@ -62,8 +62,8 @@ final class PipelineOutline {
             work + ", at " + place,
             Meanings.digest(meaning + updates.whole()),
             updaters(feeds),
-            Meanings.digest(updates.whole()),
-            basis(meaning, updates.needed(), false)));
+            Meanings.digest(updates.whole())));
+    bases.put(name, basis(meaning, updates.needed(), false));
     describe(
         "operator " + name,
         place,
@@ -86,8 +86,9 @@ final class PipelineOutline {
       outputs.put(name, url);
     }
     if (meaning != null) {
-      Scripted.Basis basis =
-          basis("", written.merge(name, meaning.needed() + " ", String::concat), byKey);
+      bases.put(
+          "output " + name,
+          basis("", written.merge(name, meaning.needed() + " ", String::concat), byKey));
       parts.merge(
           "output " + name,
           new Scripted.Part(
@@ -96,8 +97,7 @@ final class PipelineOutline {
               "the INSERT at " + place,
               "",
               feed.updatedBy(),
-              Meanings.digest(meaning.whole()),
-              basis),
+              Meanings.digest(meaning.whole())),
           (a, b) ->
               new Scripted.Part(
                   name,
@@ -105,8 +105,7 @@ final class PipelineOutline {
                   a.description(),
                   "",
                   PlanStep.concat(a.updatedBy(), b.updatedBy()),
-                  Meanings.digest(a.updates() + b.updates()),
-                  basis));
+                  Meanings.digest(a.updates() + b.updates())));
     }
     describe(
         "output " + name,
@@ -147,16 +146,28 @@ final class PipelineOutline {
     return parts.values().stream().map(PipelineOutline::code).collect(Collectors.joining(","));
   }
 
+  /** The same for the entries of {@link Scripted#bases}. */
+  String basesCode() {
+    return bases.entrySet().stream()
+        .map(it -> code(it.getKey(), it.getValue()))
+        .collect(Collectors.joining(","));
+  }
+
   private static String code(Scripted.Part part) {
-    Scripted.Basis basis = Objects.requireNonNull(part.basis());
-    return "\n        new Scripted.Part(%s, %s, %s, %s, %s, %s, new Scripted.Basis(%s, %s, %s, %s, %s))"
+    return "\n        new Scripted.Part(%s, %s, %s, %s, %s, %s)"
         .formatted(
             quote(part.name()),
             part.output(),
             quote(part.description()),
             quote(part.meaning()),
             code(part.updatedBy()),
-            quote(part.updates()),
+            quote(part.updates()));
+  }
+
+  private static String code(String part, Scripted.Basis basis) {
+    return "\n        Map.<String, Scripted.Basis>entry(%s, new Scripted.Basis(%s, %s, %s, %s, %s))"
+        .formatted(
+            quote(part),
             quote(basis.meaning()),
             quote(basis.updates()),
             code(basis.functions()),

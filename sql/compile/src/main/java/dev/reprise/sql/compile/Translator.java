@@ -532,6 +532,10 @@ final class Translator implements Translation {
         return List.of(%s);
       }
 
+      public Map<String, Scripted.Basis> bases() {
+        return Map.ofEntries(%s);
+      }
+
       public Set<String> correctRetractions() {
         return Set.of(%s);
       }
@@ -566,6 +570,7 @@ final class Translator implements Translation {
             imports,
             String.join("", statements),
             outline.partsCode(),
+            outline.basesCode(),
             JavaSource.list(correctRetractions),
             JavaSource.list(awaitedInputs),
             JavaSource.list(askOnlyWhetherLate),

@@ -43,9 +43,16 @@ final class UserAggregateCode {
     totals =
         source.member(
             "totals", "private UserTotals<%s> #; // For %s.".formatted(accumulator, instance));
+    // Until the level is raised, release 0.5.0 may run the script, and has no such codec.
+    String codec =
+        source.member(
+            "codec",
+            "private static <T> Format.Custom<T> #(Pipeline pipeline, Class<T> type) { try { return"
+                + " ((StoredAsJson) pipeline).stateCodec(type); } catch (NoClassDefFoundError e) {"
+                + " return pipeline.codec(type, Format.json()); } }");
     translation.statement(
-        "%s = new UserTotals<>(((StoredAsJson) pipeline).stateCodec(%s.class), %s::createAccumulator)"
-            .formatted(totals, accumulator, instance));
+        "%s = new UserTotals<>(%s(pipeline, %s.class), %s::createAccumulator)"
+            .formatted(totals, codec, accumulator, instance));
   }
 
   /** Adds the call to the totals, and returns what makes its result. */
