@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.client.ClusterClient;
-import dev.reprise.client.RestoreChoice;
 import dev.reprise.faults.kafka.accounts.Accounts;
 import dev.reprise.faults.rig.Wait;
 import dev.reprise.fixtures.PipelineJar;
@@ -19,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -92,17 +90,10 @@ class PostgresIT {
       copy.delete(Secret.OBJECT);
       reprise("cluster", "up", "--nodes=1", "--dir", dir.resolve("beside"), "--store", copy.url());
       try (var client = ClusterClient.connect(copy)) {
-        var elsewhere = Map.of("copied", dir + "/elsewhere");
-        assertThatThrownBy(() ->
-                client
-                    .restorer()
-                    .restore("drill", new RestoreChoice(elsewhere, Map.of(), false, false, false)))
+        String elsewhere = "--out=copied=" + dir + "/elsewhere";
+        assertThatThrownBy(() -> reprise("restore", "drill", "--store", copy.url(), elsewhere))
             .hasMessageContaining("replication slot");
-        client
-            .restorer()
-            .restore(
-                "drill",
-                new RestoreChoice(elsewhere, Map.of("db", slot + "spare"), false, false, false));
+        reprise("restore", "drill", "--store", copy.url(), elsewhere, "--in=db=" + slot + "spare");
         assertThat(client.running("drill").inputs().get("topic")).doesNotContain("group=live");
       } finally {
         reprise("cluster", "down", "--dir", dir.resolve("beside"));
