@@ -128,7 +128,7 @@ final class Spellings {
     return own != null
         ? !text.matches(own) && text.matches(" *(\\d{4}[-/]|\\d+:|\\d{5}).*")
         : type.matches(".*INT|FLOAT|DOUBLE|DECIMAL.*")
-            ? text.equals("1,000") || text.matches(type.endsWith("INT") ? "-?\\d+\\.0" : " 12 ")
+            ? text.equals("1,000") || text.matches(type.endsWith("INT") ? "-?\\d+\\.0" : " 12 |١٢")
             : text.contains("4.0]");
   }
 
