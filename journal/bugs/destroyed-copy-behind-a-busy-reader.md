@@ -1,6 +1,6 @@
 # A deleted hidden copy passed for a file that was shown, if a reader was busy
 
-**Found by** the fixer of [destroyed-copy-passes-for-moved](destroyed-copy-passes-for-moved.md), a model, as what that fix left. **It is open on S3, and for one instant in a directory.** The receipt that is described here stopped outputs after plain kills, and [became a note before the rename](kill-as-files-appear-stops-the-output.md).
+**Found by** the fixer of [destroyed-copy-passes-for-moved](destroyed-copy-passes-for-moved.md), a model, as what that fix left. **It is open on S3 without versioning, and for one instant in a directory.** The receipt that is described here stopped outputs after plain kills, and [became a note before the rename](kill-as-files-appear-stops-the-output.md).
 
 **How it showed.** The leader died between an epoch's mark and its rename. One hidden copy was deleted, and a reader took an earlier file. The next leader went on, and the copy's records were lost.
 
@@ -56,3 +56,14 @@ We also looked for evidence that the server keeps. One upload was completed and 
 listed parts, uploaded a part, aborted and read the file, and it listed no version of either. We did not try Amazon, or a bucket with versions, whose delete markers could tell them apart.
 
 A note before the completion, as a directory has, was not built. The case kills the leader after that note would have been written, and the note would add a round trip to the gap that it is meant to narrow.
+
+## An independent check, after 0.5.0
+
+A model that did not write the above tried to refute it. **It holds for a bucket without versions, but there was evidence to use and a silence to end.**
+
+- With versioning, a reader's deletion leaves a marker, which a plain `HEAD` shows. If the previous epoch's file has one, and a file whose upload has gone has none, the output now stops and asks. A plain kill still needs no operator, since its file has a marker. A reader that deletes versions leaves none for either, and is trusted as before.
+- Wherever a file is still taken on trust, the new leader's log now names it, so that it can be compared with what the reader had. It is not in `status`, where a plain failover would look like trouble.
+
+**Test.** `PublishingTest.aBucketWithVersionsTellsAnAbortedUploadFromAMovedFile` has both histories on MinIO. The aborted one first failed with "Expecting code to raise a throwable". Amazon was not tried, and no test reads the log's line.
+
+**Cost.** A few more reads for each file whose upload has gone, after a change of leader. On a folder with several servers, the marker counts only if both files are on one.

@@ -365,6 +365,12 @@ final class S3Store implements Deferring {
     return call(name, () -> upload(name).isOpen(ticket));
   }
 
+  @Override
+  public boolean showsDeletionOf(String name) throws IOException {
+    return call(name, () -> VersioningProbe.look(client, url.bucket(), key(name)))
+        == VersioningProbe.Found.DELETE_MARKER;
+  }
+
   private DeferredUpload upload(String name) {
     return new DeferredUpload(this, writer, client, url, key(name));
   }

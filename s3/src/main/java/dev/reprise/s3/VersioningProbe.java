@@ -6,6 +6,12 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /** Finds out whether a bucket has versioning, without the permission to read that setting. */
 final class VersioningProbe {
+  enum Found {
+    OBJECT,
+    DELETE_MARKER,
+    NOTHING
+  }
+
   private VersioningProbe() {}
 
   /**
@@ -18,12 +24,19 @@ final class VersioningProbe {
     if (version != null && !version.equals("null")) {
       return true;
     }
+    // If the object is still there, for whatever reason, the deletion has erased nothing.
+    return look(client, probe.bucket(), probe.key()) != Found.NOTHING;
+  }
+
+  static Found look(S3Client client, String bucket, String key) {
     try {
-      client.headObject(request -> request.bucket(probe.bucket()).key(probe.key()));
-      return true; // Whatever the reason, the deletion has erased nothing.
+      client.headObject(request -> request.bucket(bucket).key(key));
+      return Found.OBJECT;
     } catch (NoSuchKeyException e) {
       var reply = e.awsErrorDetails().sdkHttpResponse();
-      return reply.firstMatchingHeader("x-amz-delete-marker").orElse("").equals("true");
+      return reply.firstMatchingHeader("x-amz-delete-marker").orElse("").equals("true")
+          ? Found.DELETE_MARKER
+          : Found.NOTHING;
     }
   }
 }

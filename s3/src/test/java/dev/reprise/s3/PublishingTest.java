@@ -389,6 +389,38 @@ class PublishingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBucketWithVersionsTellsAnAbortedUploadFromAMovedFile(boolean aborted, @TempDir Path dir)
+      throws Exception {
+    try (Minio versioned = Minio.start(dir);
+        var folder = (Deferring) Stores.open(versioned.url("out"))) {
+      VersioningTest.setVersioning(versioned, "Enabled");
+      publish(claimed(folder), 1);
+      takeFiles(folder);
+      Interruption death =
+          method -> {
+            if (aborted ? method.getName().equals("redeem") : folder.list("p-2", "").size() == 2) {
+              throw new IOException("died");
+            }
+          };
+      assertThatIOException().isThrownBy(() -> publish(interrupted(folder, death), 2));
+      takeFiles(folder);
+
+      if (aborted) {
+        folder.discard("p-2-put");
+        assertThatIOException()
+            .isThrownBy(() -> publish(folder, 2))
+            .withMessageContaining("can't tell whether p-2-put in");
+        takeFiles(folder);
+        folder.delete(".reprise/p/out/.0000000002");
+      }
+      publish(folder, 2);
+      takeFiles(folder);
+      assertThat(taken).hasSize(4).doesNotHaveDuplicates();
+    }
+  }
+
   @Test
   void aLeaderThatRepeatsTheEpochBeforeKeepsWhatThatSaysOfTheReader() throws IOException {
     try (var folder = claimed(newFolder())) {

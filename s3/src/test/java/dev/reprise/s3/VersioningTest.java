@@ -24,22 +24,27 @@ class VersioningTest {
         Store store = Stores.open(minio.url("store"));
         Store several =
             new ShardedStore(
-                "several", 2, i -> i == 0 ? new MemoryStore() : Stores.open(minio.url("shard")));
-        var s3 =
-            S3Client.builder()
-                .endpointOverride(URI.create("http://127.0.0.1:" + minio.port()))
-                .region(Region.US_EAST_1)
-                .forcePathStyle(true)
-                .build()) {
+                "several", 2, i -> i == 0 ? new MemoryStore() : Stores.open(minio.url("shard")))) {
       assertThat(store.keepsVersions()).isFalse();
       assertThat(several.keepsVersions()).isFalse();
       for (String status : List.of("Enabled", "Suspended")) {
-        s3.putBucketVersioning(request ->
-            request.bucket(Minio.BUCKET).versioningConfiguration(it -> it.status(status)));
+        setVersioning(minio, status);
         assertThat(store.keepsVersions()).as(status).isTrue();
         assertThat(several.keepsVersions()).as(status).isTrue();
       }
       assertThat(store.list("", "")).isEmpty();
+    }
+  }
+
+  static void setVersioning(Minio minio, String status) {
+    try (var s3 =
+        S3Client.builder()
+            .endpointOverride(URI.create("http://127.0.0.1:" + minio.port()))
+            .region(Region.US_EAST_1)
+            .forcePathStyle(true)
+            .build()) {
+      s3.putBucketVersioning(
+          request -> request.bucket(Minio.BUCKET).versioningConfiguration(it -> it.status(status)));
     }
   }
 }

@@ -33,4 +33,9 @@ public interface Deferring extends Store {
 
   /** Whether the ticket has been neither used nor discarded. */
   boolean holds(String name, String ticket) throws IOException;
+
+  /**
+   * Whether the object is absent, and a trace of its deletion is left, as versioning leaves one.
+   */
+  boolean showsDeletionOf(String name) throws IOException;
 }

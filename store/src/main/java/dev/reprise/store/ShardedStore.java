@@ -178,6 +178,11 @@ public final class ShardedStore implements Deferring {
   }
 
   @Override
+  public boolean showsDeletionOf(String name) throws IOException {
+    return deferring(name).showsDeletionOf(name);
+  }
+
+  @Override
   public void discard(String name, String ticket) throws IOException {
     deferring(name).discard(name, ticket);
   }

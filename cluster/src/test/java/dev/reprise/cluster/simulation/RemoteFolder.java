@@ -122,6 +122,11 @@ final class RemoteFolder {
     }
 
     @Override
+    public boolean showsDeletionOf(String name) {
+      return false;
+    }
+
+    @Override
     public boolean holds(String name, String ticket) throws IOException {
       return has(ticket);
     }

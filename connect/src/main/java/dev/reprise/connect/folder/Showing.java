@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.connect.folder.OutputFolder.Hiding;
 import dev.reprise.connect.folder.OutputFolder.Outcome;
 import dev.reprise.store.Content;
+import dev.reprise.store.Deferring;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import java.io.IOException;
@@ -20,6 +21,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One try at bringing a mark's files into view, which deals with copies that have gone.
@@ -37,6 +41,8 @@ import java.util.concurrent.Executor;
  * </pre>
  */
 final class Showing {
+  private static final Logger LOG = LoggerFactory.getLogger(Showing.class);
+
   /** A server may discard tickets by itself after a day. */
   private static final long TRUSTED_MILLIS = Duration.ofHours(20).toMillis();
 
@@ -155,9 +161,33 @@ final class Showing {
               && (!trusted || noted.contains(file) || lacksNoteOfMove(marked, file, notes));
       if (each.getValue() == Outcome.LOST || (suspect && !folder.has(file))) {
         doubtful.add(file);
+      } else if (each.getValue() == Outcome.GONE
+          && !asked(mark, notes)
+          && wentWithoutTrace(file, notes)) {
+        doubtful.add(file);
       }
     }
     return doubtful;
+  }
+
+  /** Whether a bucket lacks the file, and shows the reader's last deletion but none of this one. */
+  private boolean wentWithoutTrace(String file, List<String> notes) throws IOException {
+    // A reader may delete the file meanwhile, so its trace is looked for last.
+    if (!(folder instanceof Deferring bucket) || bucket.has(file) || bucket.showsDeletionOf(file)) {
+      return false;
+    }
+    String sample = earlierSample(notes);
+    if (sample != null
+        && bucket.holder(sample).equals(bucket.holder(file))
+        && bucket.showsDeletionOf(sample)) {
+      return true;
+    }
+    LOG.warn(
+        "An earlier leader's upload of {} has gone, and {} lacks the file. A reader is taken to"
+            + " have moved it. If the upload was aborted instead, its records are missing",
+        file,
+        folder.url());
+    return false;
   }
 
   /** Releases that named no witness noted no moves, and an operator's answer stands for a note. */
@@ -185,16 +215,22 @@ final class Showing {
     if (!hiding.isAPath() && System.currentTimeMillis() - marked.madeMillis() > TRUSTED_MILLIS) {
       return false;
     }
+    String sample = earlierSample(notes);
+    // A directory's leader deletes the earlier mark once it has shown every file.
+    return sample == null ? hiding.isAPath() : !folder.has(sample);
+  }
+
+  /** A file that was shown before this mark's, if an earlier mark names one. */
+  private @Nullable String earlierSample(List<String> notes) throws IOException {
     for (String earlier : notes.reversed()) {
       if (earlier.length() == mark.length() && earlier.compareTo(mark) < 0) {
         String sample = EpochMark.parse(earlier, folder.read(earlier), Set.of()).sample();
         if (sample != null) {
-          return !folder.has(sample);
+          return sample;
         }
       }
     }
-    // A directory's leader deletes the earlier mark once it has shown every file.
-    return hiding.isAPath();
+    return null;
   }
 
   private boolean isSweptAway(EpochMark marked) throws IOException {
