@@ -8,10 +8,12 @@ groups:
         annotations:
           summary: No node answers. Run reprise nodes.
       - alert: RepriseNotCommitting
+        # A command, such as a step back, may make a pipeline that is at rest "ending" for a moment.
         expr: >
           (time() - reprise_started_timestamp_seconds > 3 * reprise_epoch_interval_seconds + 60
           unless time() - reprise_last_commit_timestamp_seconds <= 3 * reprise_epoch_interval_seconds + 60)
           and on (pipeline) reprise_pipeline_state{state=~"starting|running|restarting|ending"}
+          unless on (pipeline) last_over_time(reprise_pipeline_state{state=~"stopped|finished|cancelled"}[1m])
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.pipeline }} has stopped committing. Run reprise status {{ $labels.pipeline }}."

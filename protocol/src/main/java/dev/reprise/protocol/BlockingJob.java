@@ -54,6 +54,11 @@ public final class BlockingJob {
     return running;
   }
 
+  /** For how long the present piece has been under way, or 0. */
+  public long runningMillis() {
+    return running ? context.now() - begunAt : 0;
+  }
+
   public boolean idle() {
     return !running && !resting;
   }
@@ -69,8 +74,8 @@ public final class BlockingJob {
 
   /** Says so if a piece has been under way for long, which no failure may ever show. */
   public @Nullable String delay() {
-    long millis = context.now() - begunAt;
-    return running && millis > SLOW_MILLIS
+    long millis = runningMillis();
+    return millis > SLOW_MILLIS
         ? "has been trying to %s for %d s".formatted(purpose, millis / 1_000)
         : null;
   }

@@ -171,4 +171,9 @@ public record PipelineStatus(
     /** Unable to run, as when its manifest is damaged. Only its problem is known. */
     BROKEN
   }
+
+  /** Whether input has waited for an unknown time, which the age of the output then leaves out. */
+  public boolean ageOmitsBacklog() {
+    return behind != null && behind.byMillis() == null;
+  }
 }

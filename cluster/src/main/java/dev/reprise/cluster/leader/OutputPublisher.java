@@ -70,6 +70,10 @@ final class OutputPublisher {
     return job.delay();
   }
 
+  long callMillis() {
+    return job.runningMillis();
+  }
+
   /** Whether a call is under way that has neither failed before nor taken long. */
   boolean isWorking() {
     return job.running() && problem() == null && delay() == null;

@@ -46,7 +46,7 @@ final class Publisher {
   /** A full backlog that does not move for this long stops the tasks, which go on staging. */
   private static final long STALL_MILLIS = 30_000;
 
-  /** A request waits no longer than this for one epoch to be published. */
+  /** A call to a sink that takes longer counts as hung, and no request waits for it. */
   private static final long HUNG_MILLIS = 120_000;
 
   private final Context context;
@@ -159,7 +159,8 @@ final class Publisher {
     return outputs.isEmpty()
         ? published()
         : outputs.values().stream()
-            .filter(it -> !it.takesBatches() || it.problem() != null)
+            .filter(
+                it -> !it.takesBatches() || it.problem() != null || it.callMillis() > HUNG_MILLIS)
             .mapToLong(it -> position(it.output))
             .reduce(history.lastEpoch(), Math::min);
   }

@@ -17,6 +17,9 @@ final class Bucket {
   long capacityBytes = Long.MAX_VALUE;
   boolean down;
 
+  /** While this is set, calls neither fail nor return. */
+  boolean hangs;
+
   /** The share of calls that fail before they land, after they land, or long before they land. */
   double flakiness;
 

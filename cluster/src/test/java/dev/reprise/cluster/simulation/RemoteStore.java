@@ -133,6 +133,9 @@ class RemoteStore implements Store {
     Timeline time = host.time;
     host.world.calling(host, bucket, name);
     travel();
+    while (bucket.hangs) {
+      Fiber.suspend(resume -> host.after(1_000, resume));
+    }
     if (bucket.down || host.store.cutOff) {
       throw new IOException("the store can't be reached");
     }

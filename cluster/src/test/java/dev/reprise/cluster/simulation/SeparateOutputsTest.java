@@ -108,4 +108,21 @@ class SeparateOutputsTest {
     assertThat(rig.time.now() - asked).isLessThan(ModelTable.INTERVAL.toMillis() / 2);
     ledger.closed();
   }
+
+  @Test
+  void aTableThatHangsMakesTheOutputOldButOneThatIsSlowDoesNot() {
+    start(ModelTable.URL, 1_000);
+    rig.timeUntil(() -> rig.world.tableCommits > 1);
+    rig.world.side.hangs = true;
+    rig.time.run(60_000);
+    assertThat(rig.status("p").freshness().ageMillis()).isLessThan(5_000);
+
+    rig.time.run(90_000);
+    assertThat(rig.status("p").freshness().lagging()).containsOnlyKeys("side");
+    assertThat(rig.status("p").freshness().ageMillis()).isBetween(145_000L, 165_000L);
+
+    rig.world.side.hangs = false;
+    rig.time.run(20_000);
+    assertThat(rig.status("p").freshness().ageMillis()).isLessThan(5_000);
+  }
 }

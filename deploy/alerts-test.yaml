@@ -1,0 +1,15 @@
+# promtool test rules deploy/alerts-test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: A pipeline pages if it can't end, but not for a moment of ending after a long stop
+    interval: 15s
+    input_series:
+      - {series: 'reprise_started_timestamp_seconds{pipeline="p"}', values: 0+0x60}
+      - {series: 'reprise_last_commit_timestamp_seconds{pipeline="p"}', values: 0+0x60}
+      - {series: 'reprise_epoch_interval_seconds{pipeline="p"}', values: 1x60}
+      - {series: 'reprise_pipeline_state{pipeline="p",state="stopped"}', values: 1x39 stale}
+      - {series: 'reprise_pipeline_state{pipeline="p",state="ending"}', values: _x40 1x20}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 10m30s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="RepriseNotCommitting"})', eval_time: 11m, exp_samples: [{labels: "{}", value: 1}]}
