@@ -95,14 +95,14 @@ class BackupIT {
       sh("cp -a backup cluster/store");
     }
     up();
-    eventually(
-        "the output to stop", () -> shell.run("status", "p").out().contains("reprise restore"));
+    awaitTheQuestion();
     BitSet before = numbers("out");
     assertThat(before.nextClearBit(0)).isPositive();
     assertThat(shell.run("restore").err()).contains("--republish");
     if (how.equals("stopped")) {
       assertThat(shell.ok("upgrade", "p", "--out", "out=again", "--redirect", "out").err())
           .contains("--inputs-whole");
+      checkThatItStillWaits(backedUp);
       shell.ok("restore", "p", "--inputs-whole");
     } else {
       shell.ok("restore", "p", "--out", "out=again", "--inputs-whole");
@@ -123,6 +123,20 @@ class BackupIT {
     eventually("a newer published epoch", () -> history("cluster/store").published() > backedUp);
     shell.ok("cancel", "p");
     assertThat(shell.ok("audit", "p").out()).contains("identical");
+  }
+
+  /** A restart lets one leader finish whatever it had begun, and has another judge afresh. */
+  private void checkThatItStillWaits(long published) throws Exception {
+    shell.ok("cluster", "down", "--dir", "cluster");
+    up();
+    awaitTheQuestion();
+    assertThat(Outputs.files(dir.resolve("again"))).isEmpty();
+    assertThat(history("cluster/store").published()).isEqualTo(published);
+  }
+
+  private void awaitTheQuestion() throws Exception {
+    eventually(
+        "the output to stop", () -> shell.run("status", "p").out().contains("reprise restore"));
   }
 
   /** About 5,000 numbers a second. */

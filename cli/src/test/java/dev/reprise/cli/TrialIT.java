@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import static dev.reprise.fixtures.Await.eventually;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -85,9 +85,11 @@ class TrialIT {
     long from = history().lastEpoch() + 1;
     readAndMoveAway("a.csv", "from,to\na,b\n", "first", 4);
     Files.move(Files.writeString(dir.resolve("first"), "e,f\n", APPEND), dir.resolve("in/a.csv"));
-    await(() ->
-        Outputs.lines(dir.resolve("out")).size() == 5
-            || shell.run("status", "moves").out().contains("reprise answer"));
+    eventually(
+        "the new row, or a question",
+        () ->
+            Outputs.lines(dir.resolve("out")).size() == 5
+                || shell.run("status", "moves").out().contains("reprise answer"));
     shell.run("answer", "moves", "--all", "repeat");
     Outputs.await(dir.resolve("out"), 5);
     stop();
@@ -121,7 +123,7 @@ class TrialIT {
     Files.move(file, dir.resolve(to));
     // The folder is listed before each commit, but the next may have had its listing already.
     long seen = history().lastEpoch() + 3;
-    await(() -> history().lastEpoch() >= seen);
+    eventually("epoch " + seen, () -> history().lastEpoch() >= seen);
   }
 
   /** Starts a node for each zone, which it finds in an environment variable, and a task on each. */
@@ -146,16 +148,10 @@ class TrialIT {
 
   private void stop() throws Exception {
     shell.ok("stop", "moves");
-    await(() -> history().pending().isEmpty());
+    eventually("every capture", () -> history().pending().isEmpty());
   }
 
   private History history() throws IOException {
     return new Manifest(new DirectoryStore(dir.resolve("cluster/store")), "moves").read();
-  }
-
-  private static void await(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(50);
-    }
   }
 }
