@@ -7,7 +7,6 @@ import dev.reprise.cluster.node.Node;
 import dev.reprise.console.Console;
 import dev.reprise.console.WebServer;
 import dev.reprise.effects.RecordedDefaults;
-import dev.reprise.protocol.access.Keyring;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -105,27 +104,27 @@ final class NodeCommand implements Callable<Integer> {
   /** Returns whether another node is to take this one's place. */
   private boolean run(Node.Options options, Revival revival)
       throws IOException, InterruptedException {
-    try (var console = new Console(store.url());
+    try (var console = new Console();
         var audit =
             new BackgroundAudit(
                 auditEvery, new SampleProcess(store.url(), dir), new OwnLoad()::busy);
         Node node = Node.start(options, new QueryProcess(dir, console), audit);
-        var _ =
-            metrics == null
-                ? null
-                : serve(console, node.keyring(), address("--metrics", metrics))) {
+        var _ = metrics == null ? null : serve(console, node, address("--metrics", metrics))) {
       revival.watch(node);
       Files.writeString(new LocalNode(dir).addressFile(), node.member().address() + "\n");
       return revival.outlives(node);
     }
   }
 
-  private static WebServer serve(Console console, Keyring keyring, InetSocketAddress address)
+  private static WebServer serve(Console console, Node node, InetSocketAddress address)
       throws IOException {
     var server =
         new WebServer(
             address,
-            bearer -> keyring.scraper(bearer).thenApply(caller -> caller.map(console::metricsFor)));
+            bearer ->
+                node.keyring()
+                    .scraper(bearer)
+                    .thenApply(caller -> caller.map(it -> console.metricsFor(it, node.store()))));
     LoggerFactory.getLogger(Console.class).info("Serving metrics on port {}", server.port());
     return server;
   }

@@ -13,6 +13,7 @@ import dev.reprise.host.Threads;
 import dev.reprise.protocol.access.Caller;
 import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.access.Right;
+import dev.reprise.protocol.net.Secret;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.store.FileTrees;
 import dev.reprise.store.Store;
@@ -82,7 +83,7 @@ final class QueryProcess implements Node.Service {
     if (Tunnel.carries(request)
         ? !Console.runsCode(URI.create(new String(request, UTF_8)))
         : !Remote.runsCode(request)) {
-      Tunnel.from(console.seenBy(caller), Remote::serve).serve(store, request, reply);
+      Tunnel.from(console.seenBy(caller, store), Remote::serve).serve(store, request, reply);
     } else if (!isTrial(request)) {
       run(store, request, reply);
     } else if (turn.tryAcquire()) {
@@ -102,6 +103,8 @@ final class QueryProcess implements Node.Service {
 
   private void run(Store store, byte[] request, OutputStream reply)
       throws IOException, InterruptedException {
+    // This throws if the store's mount has dropped, where the other JVM would find an empty store.
+    var _ = store.has(Secret.OBJECT);
     boolean trial = isTrial(request);
     long heap = Math.clamp(Runtime.getRuntime().maxMemory() / 2, 256 << 20, MOST_HEAP_BYTES);
     List<String> options =

@@ -2,11 +2,8 @@ package dev.reprise.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.reprise.cli.terminal.Exit;
-import dev.reprise.fixtures.FreePorts;
-import dev.reprise.fixtures.Programs;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -20,7 +17,6 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,9 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebDriver;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 class ConsoleIT {
   private static final String PARCEL = "<script>alert(1)</script>&é";
@@ -101,7 +94,7 @@ class ConsoleIT {
 
   @Test
   void aBrowserGoesFromThePipelinesToABundleThatReplays() throws Exception {
-    WebDriver browser = browser();
+    WebDriver browser = Browsers.start(dir);
     try {
       browser.get(link.toString());
       assertThat(browser.getCurrentUrl()).doesNotContain("token");
@@ -259,49 +252,5 @@ class ConsoleIT {
       var request = HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token);
       return client.send(request.build(), BodyHandlers.ofString());
     }
-  }
-
-  private static WebDriver browser() throws Exception {
-    Optional<Path> driver = Programs.find("chromedriver");
-    Optional<Path> chromium = Programs.find("chromium");
-    if (driver.isEmpty() || chromium.isEmpty()) {
-      System.err.println(
-          "SKIPPED the console in a browser: chromium and chromedriver are not on the PATH");
-    }
-    assumeTrue(driver.isPresent() && chromium.isPresent());
-    var options =
-        new ChromeOptions()
-            .setBinary(chromium.get().toFile())
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
-            .setExperimentalOption("prefs", Map.of("download.default_directory", dir.toString()));
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    var browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder()
-                .usingDriverExecutable(driver.get().toFile())
-                .usingPort(FreePorts.take())
-                .withTimeout(Duration.ofMinutes(2))
-                .build(),
-            options);
-    browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(2));
-    // Live pages reload themselves, which would take an element from under the test.
-    String stayPut =
-        """
-        navigation.addEventListener('navigate', event => {
-          if (event.destination.url === location.href) event.preventDefault();
-        });
-        """;
-    browser.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", stayPut));
-    return browser;
   }
 }

@@ -18,7 +18,7 @@ class QueryProcessTest {
   void aQueryThatFailsNamesTheCauseAndNotTheHeap(@TempDir Path dir) throws IOException {
     try (Store store = Stores.open(dir.resolve("store").toString())) {
       store.create(Layout.pipeline("p") + "manifest/changes/" + Layout.number(1), new byte[100]);
-      var queries = new QueryProcess(dir.resolve("node"), new Console(dir.toString()));
+      var queries = new QueryProcess(dir.resolve("node"), new Console());
       byte[] request = "/key?name=p&key=a".getBytes(UTF_8);
 
       assertThatIOException()

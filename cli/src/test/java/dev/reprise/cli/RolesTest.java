@@ -109,7 +109,7 @@ class RolesTest {
   @BeforeAll
   static void start() throws Exception {
     store = Stores.open(dir.resolve("store").toString());
-    console = new Console(store.url());
+    console = new Console();
     node =
         Node.start(
             Node.Options.local(store.url(), dir.resolve("node")),

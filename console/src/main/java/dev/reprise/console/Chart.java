@@ -21,7 +21,7 @@ record Chart(String title, String latest, String top, String points, String from
   private static final int HEIGHT = 100;
 
   /** Of the rate, the backlog and the freshness, as far as each is known. */
-  static List<Chart> of(List<Reply.Trend.Point> trend) {
+  static List<Chart> of(List<Reply.Trend.Point> trend, boolean ageOmitsBacklog) {
     return Stream.of(
             of("Input", trend, Reply.Trend.Point::inputPerSecond, QuantityText::rate),
             of(
@@ -29,7 +29,11 @@ record Chart(String title, String latest, String top, String points, String from
                 trend.stream().filter(it -> it.backlogRecords() != null).toList(),
                 it -> requireNonNull(it.backlogRecords()),
                 records -> Plurals.of((long) records, "record")),
-            of("Age of output", trend, Reply.Trend.Point::outputAgeMillis, Chart::age))
+            of(
+                ageOmitsBacklog ? "Age of output, without the backlog" : "Age of output",
+                trend,
+                Reply.Trend.Point::outputAgeMillis,
+                Chart::age))
         .flatMap(Optional::stream)
         .toList();
   }

@@ -9,7 +9,6 @@ import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.access.Right;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.store.Store;
-import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The console's pages and the metrics, as a node serves them. It changes nothing. */
 public final class Console implements AutoCloseable {
-  private final String storeUrl;
   private @Nullable Connected connected;
 
   private record Connected(Store store, ClusterClient cluster) {
@@ -27,14 +25,14 @@ public final class Console implements AutoCloseable {
     }
   }
 
-  /** Connects at the first request, so a node that nobody asks pays nothing. */
-  public Console(String storeUrl) {
-    this.storeUrl = storeUrl;
-  }
-
-  /** The pages, for a caller who has been found to meet the {@link #need} of each. */
-  public Site seenBy(Caller caller) {
-    return (target, reply) -> answer(reply, () -> route(PageAddress.of(target), caller, reply));
+  /**
+   * The pages, for a caller who has been found to meet the {@link #need} of each.
+   *
+   * @param store the node's own, which fails if its mount drops, where another would seem empty
+   */
+  public Site seenBy(Caller caller, Store store) {
+    return (target, reply) ->
+        answer(reply, () -> route(connect(store), PageAddress.of(target), caller, reply));
   }
 
   public static Need need(URI target) {
@@ -112,19 +110,18 @@ public final class Console implements AutoCloseable {
   }
 
   /** The part that holds no records. */
-  public Site metricsFor(Caller caller) {
+  public Site metricsFor(Caller caller, Store store) {
     return (target, reply) -> {
       if (target.getPath().equals("/metrics")) {
-        seenBy(caller).get(target, reply);
+        seenBy(caller, store).get(target, reply);
       } else {
         reply.begin(new Head(404, "text/plain", null));
       }
     };
   }
 
-  private void route(PageAddress address, Caller caller, Reply reply)
+  private void route(Connected to, PageAddress address, Caller caller, Reply reply)
       throws IOException, CannotVerify {
-    Connected to = connect();
     switch (address.path()) {
       case "/" -> {
         var page = Overview.of(to.pipelinesOf(caller), to.cluster.nodes().size());
@@ -159,15 +156,10 @@ public final class Console implements AutoCloseable {
     Pages.send(reply, status, "error", new Pages.Frame(title, "", false), String.valueOf(why));
   }
 
-  private synchronized Connected connect() throws IOException {
+  /** Connects at the first request, so a node that nobody asks pays nothing. */
+  private synchronized Connected connect(Store store) throws IOException {
     if (connected == null) {
-      Store store = Stores.open(storeUrl);
-      try {
-        connected = new Connected(store, ClusterClient.connect(store));
-      } catch (IOException e) {
-        store.close();
-        throw e;
-      }
+      connected = new Connected(store, ClusterClient.connect(store));
     }
     return connected;
   }
@@ -176,7 +168,6 @@ public final class Console implements AutoCloseable {
   public synchronized void close() {
     if (connected != null) {
       connected.cluster.close();
-      connected.store.close();
     }
   }
 }

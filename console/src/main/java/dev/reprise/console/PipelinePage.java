@@ -37,7 +37,7 @@ record PipelinePage(
                 Plurals.ofBytes(status.captureBytes())),
         Stream.concat(Troubles.of(status).stream(), waitingOutputs(status, history)).toList(),
         CrashAdvice.of(status),
-        Chart.of(trend),
+        Chart.of(trend, status.ageOmitsBacklog()),
         Graph.of(history.version().plan(), status.operators(), history.snapshots()),
         EpochTimeline.of(status.name(), history, upToEpoch));
   }

@@ -256,4 +256,13 @@ class PagesTest {
         .extracting(Overview.Row::state)
         .containsExactly("troubled", "behind", "running");
   }
+
+  @Test
+  void anAgeThatLeavesOutTheBacklogSaysSo() throws IOException {
+    trend = List.of(new Reply.Trend.Point(0, 50, null, 3_000));
+    behind = new PipelineStatus.Behind(0, null, null);
+    assertThat(pipelinePage(null, null, 0)).contains("<b>Age of output, without the backlog</b>");
+    behind = new PipelineStatus.Behind(0, 2_000L, null);
+    assertThat(pipelinePage(null, null, 0)).contains("<b>Age of output</b>");
+  }
 }

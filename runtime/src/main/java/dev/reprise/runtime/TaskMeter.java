@@ -23,6 +23,7 @@ final class TaskMeter {
   private long remakes;
   private long watermark = Long.MIN_VALUE;
   private boolean idle;
+  private boolean glimpsed;
   private Totals older;
   private Totals newer;
 
@@ -46,6 +47,21 @@ final class TaskMeter {
     remakes = allRemakes;
     watermark = emittedWatermark;
     idle = isIdle;
+    glimpsed = false;
+  }
+
+  /**
+   * Notes how far a reader has seen a piece of work get. The first sight does not show that it
+   * still moves, since those events may have ended long ago.
+   */
+  synchronized void glimpse(long allEvents, long now) {
+    if (allEvents > events) {
+      events = allEvents;
+      if (glimpsed) {
+        begin(activity, now);
+      }
+      glimpsed = true;
+    }
   }
 
   synchronized long events() {

@@ -376,9 +376,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         log.packLinesWith(source.packer());
       }
     }
-    eventsBefore = events;
     active = false;
-    task.outbox().beginEpoch(log != null);
+    synchronized (meter) { // A gauge adds these two counts.
+      eventsBefore = events;
+      task.outbox().beginEpoch(log != null);
+    }
     if (log != null) {
       // Only a key or a sink's line is ever looked up in a log.
       boolean noted =
@@ -620,6 +622,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   }
 
   final OperatorGauge gauge() {
+    synchronized (meter) {
+      if (inHandUntil != 0) {
+        meter.glimpse(eventsBefore + task.outbox().events(), System.nanoTime());
+      }
+    }
     boolean behind = this instanceof SourceRunner source && source.behind();
     return meter
         .read(

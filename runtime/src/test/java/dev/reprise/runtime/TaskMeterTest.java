@@ -53,4 +53,20 @@ class TaskMeterTest {
     assertThat(OperatorGauge.byOperator(Stream.of(idle, idleAhead)).getFirst().watermark())
         .isEqualTo(9);
   }
+
+  @Test
+  void aLongBatchHasARateAndIsStuckOnlyOnceItsRecordsStop() {
+    var meter = new TaskMeter(0);
+    meter.begin(Activity.BUSY, 0);
+    meter.glimpse(300, 6 * SECOND);
+    assertThat(meter.read("a", 0, false, null, false, 6 * SECOND).stuckMillis()).isEqualTo(6000);
+
+    meter.glimpse(400, 8 * SECOND);
+    OperatorGauge working = meter.read("a", 0, false, null, false, 8 * SECOND);
+    assertThat(working.eventsPerSecond()).isEqualTo(50);
+    assertThat(working.stuckMillis()).isZero();
+
+    meter.glimpse(400, 15 * SECOND);
+    assertThat(meter.read("a", 0, false, null, false, 15 * SECOND).stuckMillis()).isEqualTo(7000);
+  }
 }

@@ -70,6 +70,7 @@ final class StatusText {
           "output    "
               + seconds(fresh.ageMillis())
               + " old"
+              + (status.ageOmitsBacklog() ? ", not counting its time in the backlog" : "")
               + (fresh.targetMillis() == null
                   ? ""
                   : ", for a freshness of " + seconds(fresh.targetMillis()))

@@ -128,6 +128,7 @@ public final class Node implements AutoCloseable {
   private final Member member;
   private @Nullable LiveEnvironment environment;
   private @Nullable Keyring keyring;
+  private @Nullable Store tiedStore;
   private volatile StopLimits stopLimits = StopLimits.USUAL;
 
   private Node(Options options, Service service, Sampling sampling) throws IOException {
@@ -173,6 +174,7 @@ public final class Node implements AutoCloseable {
     }
     Secret secret = Secret.readOrCreate(store);
     mount.note();
+    tiedStore = store;
     keyring = new Keyring(store);
     JarCache jars = new JarCache(store, folder.code());
     var logDisk =
@@ -227,6 +229,11 @@ public final class Node implements AutoCloseable {
     Stores.probe(store);
     StoreHome.of(store);
     return store;
+  }
+
+  /** The node closes it. */
+  public Store store() {
+    return Objects.requireNonNull(tiedStore);
   }
 
   public Keyring keyring() {
