@@ -109,13 +109,27 @@ public final class SchemaRegistry {
   public Bytes schemasOf(Bytes lines, Encoding.Registered encoding) {
     try {
       return Bytes.of(
-          contextOf(lines, encoding instanceof Encoding.RegistryAvro ? "AVRO" : "PROTOBUF"));
+          contextOf(
+              lines,
+              encoding instanceof Encoding.RegistryAvro ? "AVRO" : "PROTOBUF",
+              scopeOf(encoding.subject())));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
   }
 
-  private byte[] contextOf(Bytes lines, String sort) throws IOException {
+  /**
+   * The prefix, such as {@code :.staging:}, that puts a subject in a context with ids of its own.
+   */
+  private static String scopeOf(String subject) {
+    return subject.startsWith(":.") ? subject.substring(0, subject.indexOf(':', 1) + 1) : "";
+  }
+
+  private static String within(String scope, String subject) {
+    return scopeOf(subject).isEmpty() ? scope + subject : subject;
+  }
+
+  private byte[] contextOf(Bytes lines, String sort, String scope) throws IOException {
     Set<SchemaId> ids = new LinkedHashSet<>();
     var reader = new MessageLines.Reader();
     for (var in = new ByteReader().reset(lines.array(), lines.from(), lines.to());
@@ -127,7 +141,7 @@ public final class SchemaRegistry {
     }
     var context = new StringBuilder();
     for (SchemaId id : ids) {
-      String schema = schemas.containsKey(id) ? schemas.get(id) : fetch(id, sort);
+      String schema = schemas.containsKey(id) ? schemas.get(id) : fetch(id, sort, scope);
       if (schema != null) {
         schemas.put(id, schema);
         context.append(id).append(' ').append(schema).append('\n');
@@ -146,11 +160,16 @@ public final class SchemaRegistry {
   }
 
   /** Null only if the registry says that the id is no such schema's. Trouble is never taken so. */
-  private @Nullable String fetch(SchemaId id, String sort) throws IOException {
+  private @Nullable String fetch(SchemaId id, String sort, String scope) throws IOException {
     // A registry from before GUIDs has no such path.
     JsonNode reply =
         id.guid() == null
-            ? call("/schemas/ids/" + id, null, NEVER)
+            ? call(
+                "/schemas/ids/"
+                    + id
+                    + (scope.isEmpty() ? "" : "?subject=" + URLEncoder.encode(scope, UTF_8)),
+                null,
+                NEVER)
             : call("/schemas/guids/" + id, null, Set.of(NOT_FOUND));
     if (!reply.has("schema") || !reply.path("schemaType").asText("AVRO").equals(sort)) {
       return null;
@@ -159,7 +178,7 @@ public final class SchemaRegistry {
       return ProtobufNames.contextOf(reply.path("schema").asText());
     }
     try {
-      return parse(reply, AvroDecoder.lenientParser(), new HashSet<>()).toString();
+      return parse(reply, scope, AvroDecoder.lenientParser(), new HashSet<>()).toString();
     } catch (AvroRuntimeException e) {
       return AvroDecoder.NOT_VALID + String.valueOf(e.getMessage()).replaceAll("\\R", " ");
     }
@@ -169,12 +188,13 @@ public final class SchemaRegistry {
    * Parses the schemas that one refers to first, so that its text can stand alone. As for the
    * registry's own serializers, only the first reference of each name counts.
    */
-  private Schema parse(JsonNode reply, Schema.Parser parser, Set<String> seen) throws IOException {
+  private Schema parse(JsonNode reply, String scope, Schema.Parser parser, Set<String> seen)
+      throws IOException {
     for (JsonNode reference : reply.path("references")) {
-      String path =
-          versions(reference.path("subject").asText()) + "/" + reference.path("version").asInt();
+      String subject = within(scope, reference.path("subject").asText());
+      String path = versions(subject) + "/" + reference.path("version").asInt();
       if (seen.add(reference.path("name").asText(path))) {
-        parse(referred(path), parser, seen);
+        parse(referred(path), scopeOf(subject), parser, seen);
       }
     }
     return parser.parse(reply.path("schema").asText());
@@ -216,8 +236,9 @@ public final class SchemaRegistry {
     Map<String, Integer> versions = new HashMap<>();
     for (Encoding.ProtoFile file : files.subList(0, files.size() - 1)) {
       Map<String, Object> schema = request(file, versions);
-      register(file.name(), schema);
-      JsonNode version = call(subject(file.name()), Json.bytes(schema), REFUSED).path("version");
+      String name = within(scopeOf(subject), file.name());
+      register(name, schema);
+      JsonNode version = call(subject(name), Json.bytes(schema), REFUSED).path("version");
       if (!version.isInt()) {
         throw new IOException(address + " gave no version for the schema of " + file.name());
       }

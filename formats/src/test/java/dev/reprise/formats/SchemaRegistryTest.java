@@ -60,6 +60,10 @@ class SchemaRegistryTest {
   }
 
   private static Order read(Map<String, Object> pages) throws IOException {
+    return read(pages, "orders-value");
+  }
+
+  private static Order read(Map<String, Object> pages, String subject) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
@@ -76,7 +80,9 @@ class SchemaRegistryTest {
       byte[] message = {0, 0, 0, 0, 7, 2, 'a', 0, 2, 'b', 0};
       var line = new ByteWriter();
       MessageLines.writeValue(message, 0, message.length, line);
-      var encoding = (Encoding.Registered) Formats.describe(Format.avro(url), Order.class, "in");
+      var encoding =
+          (Encoding.Registered)
+              Formats.describe(Format.avro(url).subject(subject), Order.class, "in");
       var decoder = Formats.decoder(Format.avro(url), Order.class);
       decoder.context(new SchemaRegistry(url).schemasOf(Bytes.of(line), encoding));
       return decoder.decode(Bytes.of(message));
@@ -132,5 +138,20 @@ class SchemaRegistryTest {
         List.of("${secret:user}:${secret:password}", "me:${secret:password}", "${secret:both}")) {
       assertThatNoException().isThrownBy(() -> new SchemaRegistry("http://" + login + "@host"));
     }
+  }
+
+  @Test
+  void idsAndReferencesAreThoseOfTheSubjectsContext() throws IOException {
+    Map<String, Object> pages =
+        Map.of(
+            "/schemas/ids/7", schema("Other", ""),
+            "/schemas/ids/7?subject=%3A.staging%3A",
+                schema(
+                    "Order",
+                    "{'name':'to','type':'Address'},{'name':'by','type':'Address'}",
+                    to("Address", 1)),
+            "/subjects/%3A.staging%3AAddress/versions/1",
+                schema("Address", "{'name':'city','type':'string'},{'name':'zip','type':'int'}"));
+    assertThat(read(pages, ":.staging:orders-value")).isEqualTo(new Order(new Address("a")));
   }
 }
