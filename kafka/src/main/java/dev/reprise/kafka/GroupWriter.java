@@ -41,6 +41,10 @@ final class GroupWriter implements CursorWriter {
   private final String pipeline;
   private final String group;
   private final boolean named;
+
+  /** Whether a later job may start from it. */
+  private final boolean reliedOn;
+
   private final Topics topics;
   private final BrokerClient client;
   private @Nullable GroupMember member;
@@ -59,6 +63,7 @@ final class GroupWriter implements CursorWriter {
     pipeline = address.pipeline();
     group = KafkaSource.group(settings, address);
     named = !settings.option("group", "").isEmpty();
+    reliedOn = named || settings.option("start", "").equals("group");
     topics = new Topics(settings);
     client = new BrokerClient(settings);
     var _ =
@@ -92,7 +97,10 @@ final class GroupWriter implements CursorWriter {
     toldLately = false;
   }
 
-  /** Returns once the group has the cursors and no member, or Kafka has refused them. */
+  /**
+   * Returns once the group has the cursors and no member. A refusal is let pass only if no job
+   * could go wrong for it: nothing relies on the group, or there is no such topic or group.
+   */
   @Override
   public synchronized void settle(Map<String, Cursor> cursors, Leadership leadership)
       throws IOException {
@@ -104,6 +112,11 @@ final class GroupWriter implements CursorWriter {
       Throwable cause = e instanceof ApiException ? e : e.getCause();
       if (cause == null || !isRefusal(cause)) {
         throw e;
+      }
+      if (reliedOn && !(cause instanceof UnknownTopicOrPartitionException)) {
+        throw new IOException(
+            "Kafka refuses the last offsets of the group %s, so a job that started from it would read records again: %s"
+                .formatted(group, cause.getMessage()));
       }
       LOG.warn("Kafka refused the last offsets of {}: {}", pipeline, cause.getClass());
     }

@@ -346,11 +346,9 @@ final class Lane implements AutoCloseable {
       readBack.read(
           Map.copyOf(trails),
           unread -> {
-            var own = new ReadBack(brokerClient, places);
             Set<TopicPartition> committed = new HashSet<>();
             for (TopicPartition partition : unread) {
-              long last = intent.partitions().get(partition.partition()).offset() - 1;
-              switch (own.fate(partition, producer.producerId, last)) {
+              switch (fate(intent, partition)) {
                 case COMMITTED -> committed.add(partition);
                 case ABORTED -> throw torn(partition);
                 case UNKNOWN -> {}
@@ -360,10 +358,19 @@ final class Lane implements AutoCloseable {
             return committed;
           });
       for (var each : trails.entrySet()) {
-        if (!each.getValue().showsCommit()) {
+        // A hole may have held an abort, but Kafka removes that only after the records that it
+        // ended.
+        if (!each.getValue().showsCommit()
+            && !(each.getValue().unsure()
+                && fate(intent, each.getKey()) == ReadBack.Fate.COMMITTED)) {
           throw torn(each.getKey());
         }
       }
+    }
+
+    private ReadBack.Fate fate(Intent intent, TopicPartition partition) throws IOException {
+      long last = intent.partitions().get(partition.partition()).offset() - 1;
+      return new ReadBack(brokerClient, places).fate(partition, producer.producerId, last);
     }
 
     private IOException torn(TopicPartition partition) {

@@ -85,7 +85,7 @@ final class ProducerTrail implements ReadBack.Reader {
     } else {
       gap |= aborted && open > 0; // No count describes committed records that follow aborted ones.
       committed += gap ? 0 : open;
-      showsCommit = !(gap && fence);
+      showsCommit = !gap;
     }
     open = 0;
     ended = !counting || fence;
@@ -96,7 +96,7 @@ final class ProducerTrail implements ReadBack.Reader {
     return ended;
   }
 
-  /** Whether the first marker that is left after the records is a commit. */
+  /** Whether the first marker after the records is known to be a commit. */
   boolean showsCommit() {
     return showsCommit;
   }

@@ -90,6 +90,7 @@ class ProducerTrailTest {
       ProducerTrail trail = follow(new Progress(0, 10, 10, 0), successor, log);
       assertThat(trail.ended()).as("seed %d", seed).isTrue();
       assertThat(trail.unsure()).as("seed %d", seed).isEqualTo(!log.containsAll(evidence));
+      assertThat(trail.showsCommit()).as("seed %d", seed).isEqualTo(committed && !trail.unsure());
       assertThat(trail.committed())
           .as("seed %d", seed)
           .isEqualTo(committed && !trail.unsure() ? 10 : 0);

@@ -432,7 +432,7 @@ class KafkaIT {
 
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
-  void settlingMovesAGroupOnlyOnAndFailsOnlyIfKafkaIsAway() throws Exception {
+  void settlingMovesAGroupOnlyOnAndFailsIfKafkaRefusesOrIsAway() throws Exception {
     rig.topics("settled", 1);
     rig.send("settled", 0, 0, 9);
     var options = Map.of("group", "settled");
@@ -458,9 +458,11 @@ class KafkaIT {
         new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
       member.subscribe(List.of("settled-in"));
       eventually(() -> !member.poll(SHORT).isEmpty());
-      Rig.settle(address, later);
+      assertThatThrownBy(() -> Rig.settle(address, later)).hasMessageContaining("other consumers");
       assertThat(offsetOf("settled", "settled-in")).as("a group with members").isEqualTo(5);
     }
+    eventually(() -> catchIOException(() -> Rig.settle(address, later)) == null);
+    assertThat(offsetOf("settled", "settled-in")).isEqualTo(9);
     Rig.settle(rig.address("deleted", options, "in"), later);
 
     try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

@@ -341,6 +341,26 @@ class TornIT {
     out.assertHolds(1);
   }
 
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void norDoesItToTheSinkThatAskedForIt() throws Exception {
+    var out = keyed("swept");
+    Step tear =
+        () -> {
+          out.end(1, ABORT);
+          var all = Map.of(out.partition(1), RecordsToDelete.beforeOffset(-1));
+          kafka.admin().deleteRecords(all).all().get();
+        };
+    try (Sink sink = out.open()) {
+      assertThatThrownBy(() -> sink.publish(out.epoch(1, Step.NONE, tear)))
+          .isInstanceOf(IOException.class);
+    }
+    out.assertRefuses(1, "partition 1 has deleted what would show it");
+    out.reset();
+    out.publish(1);
+    out.assertHolds(1);
+  }
+
   private static void writeAsAnother(String topic, String value) throws Exception {
     try (var other = kafka.producer(Map.of())) {
       for (int partition = 0; partition < 3; partition++) {
