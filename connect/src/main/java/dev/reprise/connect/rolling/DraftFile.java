@@ -17,11 +17,17 @@ import java.util.function.Consumer;
 
 /** One file of a rolling folder, which grows on the node's disk and then becomes a draft. */
 final class DraftFile implements RollingFiles.OpenFile {
-  /** Where the files of the commit that starts with an epoch go. */
-  record Place(Store folder, CommitLog log, String pipeline, long epoch) {
-    /** A name that no other file has, without folders or an extension. */
-    String newName() {
-      return pipeline + "-" + CommitLog.sortable(epoch) + "-" + UUID.randomUUID();
+  /**
+   * Where the files go that start with a part of that epoch, which has that number among its
+   * node's.
+   */
+  record Place(Store folder, CommitLog log, String pipeline, long epoch, int part) {
+    /**
+     * A name that no other file has, without folders or an extension. A key's files sort in order.
+     */
+    String newName(int file) {
+      return "%s-%s-%07d-%07d-%s"
+          .formatted(pipeline, CommitLog.sortable(epoch), part, file, UUID.randomUUID());
     }
   }
 

@@ -21,22 +21,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts some parts' records into partitions, and writes them as drafts. */
 final class DraftWriter {
-  /** An upgrade may change these between two epochs, and a file has only one of each. */
-  private record Layout(@Nullable RowSchema schema, @Nullable Encoding encoding) {}
+  /**
+   * A file has only one of each. In another attempt a key may have been on another node, whose
+   * files must be able to come between.
+   */
+  private record Layout(@Nullable RowSchema schema, @Nullable Encoding encoding, long attempt) {}
 
   private final RollingOptions options;
   private final @Nullable FileFormat format;
-  private final DraftFile.Place place;
+  private final Map<Sink.Part, DraftFile.Place> places;
   private final List<Draft> drafts = Collections.synchronizedList(new ArrayList<>());
 
-  DraftWriter(RollingOptions options, @Nullable FileFormat format, DraftFile.Place place) {
+  DraftWriter(
+      RollingOptions options, @Nullable FileFormat format, Map<Sink.Part, DraftFile.Place> places) {
     this.options = options;
     this.format = format;
-    this.place = place;
+    this.places = places;
   }
 
   /** Refuses records that could not be written. */
@@ -62,7 +67,10 @@ final class DraftWriter {
   List<Draft> write(List<Sink.Part> parts) throws IOException {
     Map<Layout, List<Sink.Part>> alike = new LinkedHashMap<>();
     for (Sink.Part part : parts) {
-      var layout = new Layout(part.schema(), part instanceof EncodedPart it ? it.encoding() : null);
+      var layout =
+          part instanceof EncodedPart it
+              ? new Layout(part.schema(), it.encoding(), it.attempt())
+              : new Layout(part.schema(), null, 0);
       alike.computeIfAbsent(layout, _ -> new ArrayList<>()).add(part);
     }
     for (var each : alike.entrySet()) {
@@ -79,13 +87,19 @@ final class DraftWriter {
   }
 
   private RollingFiles<List<@Nullable Object>, DraftFile> files(
-      String extension, RollingFiles.Maker<OutputStream, FileFormat.Writer> writer) {
+      Sink.Part first,
+      String extension,
+      RollingFiles.Maker<OutputStream, FileFormat.Writer> writer) {
+    DraftFile.Place place = requireNonNull(places.get(first));
+    var begun = new AtomicInteger();
     return new RollingFiles<>(
         options.fileBytes(),
         values ->
             new DraftFile(
                 place,
-                PartitionPath.of(options.partitionBy(), values, place.newName()) + extension,
+                PartitionPath.of(
+                        options.partitionBy(), values, place.newName(begun.getAndIncrement()))
+                    + extension,
                 writer,
                 drafts::add));
   }
@@ -93,7 +107,10 @@ final class DraftWriter {
   private void writeRows(List<Sink.Part> parts, RowSplitter rows, FileFormat as)
       throws IOException {
     try (var files =
-        files("." + as.name(), out -> as.writer(out, rows.stored, options.compression()))) {
+        files(
+            parts.getFirst(),
+            "." + as.name(),
+            out -> as.writer(out, rows.stored, options.compression()))) {
       files.write(() -> {
         for (Sink.Part part : parts) {
           part.readRows(row -> writeRow(row, rows, files));
@@ -121,6 +138,7 @@ final class DraftWriter {
     var compression = MessageFile.compression(options.compression());
     try (var files =
         files(
+            parts.getFirst(),
             MessageFile.extension(encoding, compression),
             out -> new MessageFile(out, encoding, compression))) {
       files.write(() -> {

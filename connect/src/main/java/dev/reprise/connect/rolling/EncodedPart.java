@@ -8,4 +8,7 @@ import org.jspecify.annotations.Nullable;
 public interface EncodedPart extends Sink.Part {
   /** Null for JSON. */
   @Nullable Encoding encoding();
+
+  /** The attempt that made it. Within one, a key stays with its task. */
+  long attempt();
 }

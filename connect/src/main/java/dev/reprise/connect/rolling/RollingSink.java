@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -86,12 +87,19 @@ final class RollingSink implements FileSink, Sink.Marks {
 
   @Override
   public byte[] prepare(List<Output> outputs) throws IOException {
-    Output first = outputs.getFirst();
-    var place = new DraftFile.Place(folder, log(first.publisher()), pipeline, first.epoch());
+    var places = new IdentityHashMap<Part, DraftFile.Place>();
+    for (Output each : outputs) {
+      for (Part part : each.parts()) {
+        places.put(
+            part,
+            new DraftFile.Place(
+                folder, log(each.publisher()), pipeline, each.epoch(), places.size()));
+      }
+    }
     return Json.bytes(
         RollingFiles.writeInRuns(
             outputs.stream().flatMap(it -> it.parts().stream()).toList(),
-            parts -> new DraftWriter(options, format, place).write(parts)));
+            parts -> new DraftWriter(options, format, places).write(parts)));
   }
 
   @Override

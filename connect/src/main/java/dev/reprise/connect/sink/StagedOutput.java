@@ -14,6 +14,7 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.OutputRows;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -106,6 +107,11 @@ public final class StagedOutput implements EncodedPart {
   @Override
   public @Nullable Encoding encoding() {
     return part.encoding();
+  }
+
+  @Override
+  public long attempt() {
+    return Layout.attemptIn(part.ids());
   }
 
   @Override

@@ -149,6 +149,12 @@ public final class Layout {
     return operator + "." + task + ".a" + attempt + ".e" + epoch + ".r" + route + ".";
   }
 
+  /** The attempt that some {@link #outputIds} name. */
+  public static long attemptIn(String outputIds) {
+    return Long.parseLong(
+        outputIds, outputIds.lastIndexOf(".a") + 2, outputIds.lastIndexOf(".e"), 10);
+  }
+
   /** Whether a file in an output folder has a name that {@link #published} gives the pipeline. */
   public static boolean isPublished(String pipeline, String file) {
     return file.matches(Pattern.quote(pipeline) + "-e\\d{10}-a\\d+-.+\\.\\w+");

@@ -10,10 +10,13 @@ import dev.reprise.api.connect.RollingFiles;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.rolling.EncodedPart;
 import dev.reprise.junit.connectors.SinkKit;
 import dev.reprise.plugins.lake.parquet.ParquetFormat;
+import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -105,6 +108,49 @@ class RollingFolderTest {
       });
     }
     assertThat(written).hasSize(100).doesNotHaveDuplicates();
+  }
+
+  /** The key moves to another node and back, and each node writes several files of it. */
+  @Test
+  void aKeysRecordsAreInOrderIfTheFilesAreTakenByName(@TempDir Path dir) throws Exception {
+    List<Sink.Output> epochs =
+        IntStream.range(0, 3)
+            .mapToObj(i ->
+                new Sink.Output(
+                    "p", i + 1, Instant.EPOCH, List.of(new Counting("part", 0, 3_000, i, null))))
+            .toList();
+    try (var sink =
+        (PreparingSink) new Connectors("p").sink("out", "rolling://" + dir + "?file-size=1m")) {
+      sink.commit(
+          null,
+          epochs,
+          List.of(
+              sink.prepare(List.of(epochs.get(0), epochs.get(2))),
+              sink.prepare(List.of(epochs.get(1)))));
+    }
+    List<Integer> counts = new ArrayList<>();
+    try (var files = Files.list(dir)) {
+      for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+        Files.readAllLines(file).forEach(it -> counts.add(Integer.valueOf(it.strip())));
+      }
+    }
+    assertThat(counts).hasSize(9_000).isSorted();
+  }
+
+  private record Counting(String name, int task, long records, long attempt, Encoding encoding)
+      implements EncodedPart {
+    @Override
+    public void readInto(Sink.Receiver receiver) throws IOException {
+      for (int i = 0; i < records; i++) {
+        receiver.accept(
+            "id",
+            new Message(
+                null,
+                "%1000d".formatted(attempt * records + i).getBytes(UTF_8),
+                List.of(),
+                Message.NO_TIMESTAMP));
+      }
+    }
   }
 
   private record Wide(int partition, Consumer<Wide> closed) implements RollingFiles.OpenFile {
