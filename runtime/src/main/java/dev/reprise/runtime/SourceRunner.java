@@ -167,8 +167,9 @@ final class SourceRunner extends TaskRunner {
     source = owner.source(self.operator().name(), url, self.operator().encoding());
     bounded = source.bounded();
     if (bounded && source instanceof FolderSource folder) {
-      folder.listWith(
-          owner.listings.computeIfAbsent(self.operator().name(), _ -> new SharedListing()));
+      folder.readWith(
+          owner.listings.computeIfAbsent(self.operator().name(), _ -> new SharedListing()),
+          owner.assignment.level());
     }
     if (!bounded && source instanceof FolderSource folder) {
       Assignment from = owner.assignment;

@@ -89,8 +89,8 @@ class ChangedInputTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,34,1", "false,34,1", "true,'',2", "false,'',2"})
-  void halfALineAtSubmissionIsNoRecord(boolean csv, String rest, int whole) throws Exception {
+  @CsvSource({"true,34", "false,34", "true,''", "false,''"})
+  void aLineThatWasHalfWrittenAtSubmissionIsReadWhole(boolean csv, String rest) throws Exception {
     PipelineDefinition numbers =
         pipeline ->
             (csv
@@ -101,7 +101,9 @@ class ChangedInputTest {
     try (var run = new LocalPipeline(numbers, in.toString())) {
       run.oncePlanned = () -> Files.writeString(file, rest + "\n5\n", APPEND);
       run.start(1).finish();
-      assertThat(run.committed.get("out")).isEqualTo(lines(11, whole));
+      assertThat(run.committed.get("out"))
+          .containsExactly(
+              lines(11, 1).getFirst(), lines(Integer.parseInt("12" + rest), 1).getFirst());
     }
   }
 

@@ -250,7 +250,8 @@ final class Arrivals {
         answers.alwaysNew()
             && last != null
             && last.equals(extended)
-            && mayHaveGrown(last, scan.name, entry);
+            && (mayHaveGrown(last, scan.name, entry)
+                || source.hasChangedVolume(ReadSoFar.of(last).traits(), entry));
     // If repeats are new, more bytes settle nothing: a longer batch starts alike too.
     boolean mustAsk = file.inPlace && answers.alwaysNew();
     if (!mustAsk

@@ -5,6 +5,7 @@ import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.data.record.Records;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,12 +14,14 @@ import org.slf4j.LoggerFactory;
 final class BoundedFile extends FileReader {
   private static final Logger LOG = LoggerFactory.getLogger(BoundedFile.class);
 
+  private static final int PIECE_BYTES = 64 << 10;
+
   private PlannedEnd planned;
 
   /** Whether the file goes on after its planned end. */
   private boolean grown;
 
-  /** Whether half of its last line was written then. That is no record: 12 in place of 1234. */
+  /** Whether its last line is still being written. Half is no record: 12 in place of 1234. */
   private boolean halfLine;
 
   BoundedFile(FolderSource source, Source.Partition file, Cursor from) {
@@ -35,6 +38,7 @@ final class BoundedFile extends FileReader {
         checkedVersion = source.version(name);
         read = read.with(checkedVersion, false);
       }
+      source.holdUps.remove(name);
       Status status = readLines(maxLines, into);
       if (status == Status.CAUGHT_UP) { // It has become shorter.
         planned = planned.moved(source, name);
@@ -43,6 +47,12 @@ final class BoundedFile extends FileReader {
         return Status.MORE;
       }
       checkAll(0);
+    } catch (Unfinished _) {
+      source.holdUps.put(
+          name,
+          "the last line of %s in %s is still being written, and is read once it has its line feed. To go on without it, add %s"
+              .formatted(name, folder.url(), FolderSource.lostOption(name)));
+      return Status.WAITING;
     } catch (Changed e) {
       if (!source.lost.contains(name)) {
         throw e;
@@ -64,11 +74,50 @@ final class BoundedFile extends FileReader {
         LOG.info("{} in {} has been edited, so it is read to its new end", name, folder.url());
         now = planned.look(folder, name);
       }
+      if (isInALine(now)) {
+        planned = PlannedEnd.of(PlannedEnd.plan(folder, name, endOfLine()));
+        now = planned.look(folder, name);
+      }
       grown = now.next() >= 0;
-      halfLine =
-          grown && isText() && now.last() != '\n' && now.next() != '\n' && now.next() != '\r';
+      halfLine = isInALine(now);
+      if (halfLine && !source.lost.contains(name)) {
+        throw new Unfinished();
+      }
     }
     return Math.max(0, planned.length() - read.offset());
+  }
+
+  private static final class Unfinished extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private boolean isInALine(PlannedEnd.Now end) {
+    return end.last() >= 0
+        && end.next() >= 0
+        && isText()
+        && end.last() != '\n'
+        && end.next() != '\n'
+        && end.next() != '\r'
+        && read.offset() != planned.length();
+  }
+
+  /**
+   * Where the line ends that has the planned end, or that place if it has yet to. An object is
+   * whole.
+   */
+  private long endOfLine() throws IOException {
+    byte[] piece = new byte[PIECE_BYTES];
+    for (long at = planned.length(); ; at += piece.length) {
+      int got = folder.read(name, at, ByteBuffer.wrap(piece));
+      for (int i = 0; i < got; i++) {
+        if (piece[i] == '\n') {
+          return at + i + 1;
+        }
+      }
+      if (got < piece.length) {
+        return source.remote ? at + got : planned.length();
+      }
+    }
   }
 
   @Override

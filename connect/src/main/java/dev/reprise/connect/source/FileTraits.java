@@ -10,6 +10,8 @@ import java.util.List;
  * Releases up to 0.3.0 noted none of it.
  *
  * @param directory the inode of the input's folder, by which an empty mount point is told from it
+ * @param volume the id of its {@link FolderListing.Entry#volume}, or 0. Any other comes last in a
+ *     note
  * @param length as it was last listed
  * @param alike the names that could be this file's too, at the last barrier; see {@link
  *     RenamedFiles}
@@ -20,13 +22,14 @@ record FileTraits(
     FileId id,
     long modifiedMillis,
     long directory,
+    long volume,
     long length,
     long alike,
     FileEnd end,
     List<Start> starts,
     Trail trail) {
   static final FileTraits NONE =
-      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of(), Trail.NONE);
+      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of(), Trail.NONE);
 
   /** A header, and a row that other files are not likely to share. */
   static final int STARTS = 2;
@@ -38,13 +41,22 @@ record FileTraits(
       return NONE;
     }
     List<Start> starts = new ArrayList<>();
-    for (int at = from + 8; at < note.length; at += 2) {
+    for (int at = from + 8; at + 1 < note.length; at += 2) {
       starts.add(new Start((int) note[at], (int) note[at + 1]));
     }
     var id = new FileId(note[from], (int) note[from + 1]);
     var end = new FileEnd(note[from + 6], (int) note[from + 7]);
+    long volume = (note.length - from) % 2 == 0 ? 0 : note[note.length - 1];
     return new FileTraits(
-        id, note[from + 2], note[from + 3], note[from + 4], note[from + 5], end, starts, trail);
+        id,
+        note[from + 2],
+        note[from + 3],
+        volume,
+        note[from + 4],
+        note[from + 5],
+        end,
+        starts,
+        trail);
   }
 
   void appendTo(StringBuilder note) {
@@ -63,7 +75,7 @@ record FileTraits(
           .append(' ')
           .append(end.crc32c());
       starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
-      note.append(trail.note());
+      note.append(volume == 0 ? "" : " " + volume).append(trail.note());
     }
   }
 
@@ -75,23 +87,24 @@ record FileTraits(
   FileTraits plus(Start start) {
     List<Start> more = new ArrayList<>(starts);
     more.add(start);
-    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more, trail);
+    return new FileTraits(id, modifiedMillis, directory, volume, length, alike, end, more, trail);
   }
 
   FileTraits withAlike(long names) {
-    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts, trail);
+    return new FileTraits(id, modifiedMillis, directory, volume, length, names, end, starts, trail);
   }
 
   FileTraits with(Trail more) {
-    return new FileTraits(id, modifiedMillis, directory, length, alike, end, starts, more);
+    return new FileTraits(id, modifiedMillis, directory, volume, length, alike, end, starts, more);
   }
 
   FileTraits withChecksumsOf(FileTraits other) {
     return new FileTraits(
-        id, modifiedMillis, directory, length, alike, end, other.starts, other.trail);
+        id, modifiedMillis, directory, volume, length, alike, end, other.starts, other.trail);
   }
 
   FileTraits with(FileEnd newEnd) {
-    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts, trail);
+    return new FileTraits(
+        id, modifiedMillis, directory, volume, length, alike, newEnd, starts, trail);
   }
 }

@@ -144,9 +144,10 @@ final class FolderLister {
     }
   }
 
-  /** How a file of a directory would be listed now. */
+  /** How a file of a directory would be listed now, but for its volume. */
   Entry entryNow(String name) throws IOException {
-    return entry(Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES + birth));
+    return entry(
+        Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES + birth), null);
   }
 
   /** Whether a file has a time of birth. If not, Java gives its time of writing for that. */
@@ -214,6 +215,7 @@ final class FolderLister {
     private final Set<Long> sought;
     private final Set<Path> entered = new HashSet<>();
     private final Set<Path> linkedTo = new HashSet<>();
+    private @Nullable Directory volume;
 
     Walk(FolderListing listing, Path realRoot, Set<Long> sought) {
       this.sought = sought;
@@ -254,11 +256,28 @@ final class FolderLister {
         }
       } else if (is("isDirectory", stat)) {
         if (!entered.contains(child) && (listing.deep || !isHidden(name))) {
-          through(child, name + "/", linked);
+          descend(child, name, linked);
         }
       } else if (is("isRegularFile", stat)) {
-        take(child, name, entry(stat), linked);
+        take(child, name, entry(stat, volume), linked);
       }
+    }
+
+    private void descend(Path child, String name, boolean linked) throws IOException {
+      Directory outer = volume;
+      Path named = realRoot.resolve(isFaithful(name) ? name : "");
+      try {
+        if (Files.isSymbolicLink(named) || !device(child).equals(device(child.resolve("..")))) {
+          volume = directory(child);
+        }
+        through(child, name + "/", linked);
+      } finally {
+        volume = outer;
+      }
+    }
+
+    private static Object device(Path path) throws IOException {
+      return Files.getAttribute(path, "unix:dev");
     }
 
     private void take(Path child, String name, Entry entry, boolean linked) throws IOException {
@@ -321,12 +340,14 @@ final class FolderLister {
     }
   }
 
-  private Entry entry(Map<String, Object> stat) {
+  private Entry entry(Map<String, Object> stat, @Nullable Directory volume) {
     return new Entry(
         (Long) requireNonNull(stat.get("size")),
         new FileId(
             (Long) requireNonNull(stat.get("ino")),
             ((FileTime) requireNonNull(stat.get(birth))).toInstant().hashCode()),
-        ((FileTime) requireNonNull(stat.get("lastModifiedTime"))).toMillis());
+        ((FileTime) requireNonNull(stat.get("lastModifiedTime"))).toMillis(),
+        FileId.UNKNOWN,
+        volume);
   }
 }

@@ -16,8 +16,17 @@ import org.jspecify.annotations.Nullable;
  * that follow a bucket share it.
  */
 final class FolderListing {
-  /** An object has no id here, but the id that its present version has, if it is listed. */
-  record Entry(long length, FileId id, long modifiedMillis, FileId version) {
+  /**
+   * An object has no id here, but the id that its present version has, if it is listed.
+   *
+   * @param volume the nearest of its subfolders that is a link's target or a mount, if any
+   */
+  record Entry(
+      long length, FileId id, long modifiedMillis, FileId version, @Nullable Directory volume) {
+    Entry(long length, FileId id, long modifiedMillis, FileId version) {
+      this(length, id, modifiedMillis, version, null);
+    }
+
     Entry(long length, FileId id, long modifiedMillis) {
       this(length, id, modifiedMillis, FileId.UNKNOWN);
     }
@@ -30,7 +39,7 @@ final class FolderListing {
    */
   record Directory(long inode, long id, @Nullable Object key) {
     /** From this feature level cursors note the id, and before it the inode. */
-    private static final int LEVEL_WITH_ID = 6;
+    static final int LEVEL_WITH_ID = 6;
 
     long noteAt(int level) {
       return level >= LEVEL_WITH_ID ? id : inode;

@@ -81,6 +81,9 @@ public final class FolderSource implements Source {
   /** For each file whose records wait, a sentence that says why. */
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
 
+  /** The task's feature level. */
+  int level;
+
   private @Nullable Following following;
   private volatile @Nullable FolderWatch watch;
   private final @Nullable Encoding encoding;
@@ -130,6 +133,7 @@ public final class FolderSource implements Source {
   /** A task that follows the folder calls this before it opens a file. */
   public void followWith(Following means) {
     following = means;
+    level = means.level();
   }
 
   /** Starts to keep account of a followed folder. See {@link FolderWatch#FolderWatch}. */
@@ -269,8 +273,12 @@ public final class FolderSource implements Source {
     return rowFormat;
   }
 
-  /** Has it list the folder together with the node's other tasks of the input. */
-  public void listWith(SharedListing shared) {
+  /**
+   * Has it list the folder together with the node's other tasks of the input, and write the cursors
+   * of a feature level.
+   */
+  public void readWith(SharedListing shared, int featureLevel) {
+    level = featureLevel;
     listings = shared;
   }
 
@@ -367,6 +375,19 @@ public final class FolderSource implements Source {
         && was.length() == now.length()
         && was.modifiedMillis() != now.modifiedMillis()
         && !isAnotherFile(name, was, now, moved);
+  }
+
+  /** What a cursor notes of a file's volume. */
+  long volumeOf(FolderListing.Entry file) {
+    return file.volume() == null || level < FolderListing.Directory.LEVEL_WITH_ID
+        ? 0
+        : file.volume().id();
+  }
+
+  /** Whether its subfolder has been linked or mounted anew, as after a move to another disk. */
+  boolean hasChangedVolume(FileTraits was, FolderListing.Entry now) {
+    return was.volume() != volumeOf(now)
+        && (now.volume() == null || !now.volume().wasNotedAs(was.volume()));
   }
 
   FileId objectId(String name, FolderListing.Entry listed) throws IOException {

@@ -458,6 +458,7 @@ final class FolderWatch {
             id,
             entry.modifiedMillis(),
             folder,
+            source.volumeOf(entry),
             entry.length(),
             was.alike(),
             was.end(),

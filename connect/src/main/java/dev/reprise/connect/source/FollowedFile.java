@@ -128,7 +128,7 @@ final class FollowedFile extends FileReader {
     }
     boolean moved = listing.hasMovedSince(read.traits());
     if (watch.repeatsAreNew()
-        && moved
+        && (moved || source.hasChangedVolume(read.traits(), now))
         && now.length() > read.offset()
         && now.modifiedMillis() != read.traits().modifiedMillis()) {
       return true; // Its new id shows nothing, and it may only have grown.

@@ -10,6 +10,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.formats.table.PartitionPath;
+import dev.reprise.store.Checked;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,12 +25,26 @@ import org.jspecify.annotations.Nullable;
  * folders name.
  */
 final class RowFile implements Source.Reader, FileFormat.StoredFile {
+  /** Files of one layout often share a length and the end of their footer, so more is compared. */
+  private static final int END_BYTES = 256 << 10;
+
+  private static final int LEVEL_WITH_END = 6;
+  private static final String CHANGED = "has changed since some of it was read";
+
   private final FolderSource source;
   private final String name;
   private final List<@Nullable Object> ofPath = new ArrayList<>();
   private final List<@Nullable Object> whole = new ArrayList<>();
   private PlannedEnd planned;
   private long rows;
+
+  /** A checksum of its last {@link #END_BYTES}, unless an earlier release began it. */
+  private @Nullable String end;
+
+  /** The version that it last had, and whether it has been read from since. */
+  private long version;
+
+  private boolean readSince;
   private TextFields texts = TextFields.of(List.of(), Set.of());
   private FileFormat.@Nullable Reader reader;
   private RowSchema schema = new RowSchema(List.of(), List.of());
@@ -37,7 +52,8 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
   RowFile(FolderSource source, Source.Partition file, Cursor from) {
     this.source = source;
     this.name = file.name();
-    String[] begun = from.note().split(" ", 2);
+    String[] begun = from.note().split(" ", 3);
+    this.end = begun.length > 2 ? begun[2] : null;
     this.planned =
         from.offset() == 0
             ? PlannedEnd.of(file)
@@ -54,7 +70,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
           return Status.MORE;
         }
         List<@Nullable Object> row = open.next();
-        if (row == null) {
+        if (row == null || (readSince && isGivenUpAsReplaced())) {
           open.close();
           break;
         }
@@ -71,6 +87,29 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
     return Status.ENDED;
   }
 
+  /** It is read by its name, so what was just read may be another file's. */
+  private boolean isGivenUpAsReplaced() throws IOException {
+    readSince = false;
+    long was = version;
+    version = source.version(name);
+    if (version == was || !hasChanged()) {
+      return false;
+    }
+    source.goOnWithout(name, CHANGED);
+    return true;
+  }
+
+  private boolean hasChanged() throws IOException {
+    PlannedEnd.Now now = planned.look(source.folder, name);
+    return planned.hasMoved(now) || now.next() >= 0 || (end != null && !end.equals(endNow()));
+  }
+
+  private String endNow() throws IOException {
+    byte[] bytes = new byte[(int) Math.min(planned.length(), END_BYTES)];
+    int got = source.folder.read(name, planned.length() - bytes.length, ByteBuffer.wrap(bytes));
+    return Integer.toHexString(Checked.crc32c(bytes, 0, got));
+  }
+
   private List<? extends @Nullable Object> withPath(List<? extends @Nullable Object> row) {
     if (ofPath.isEmpty()) {
       return row;
@@ -84,16 +123,16 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
   /** Returns null if the file has been given up. */
   private FileFormat.@Nullable Reader open() throws IOException {
     source.lister.checkNotPrivate(name);
-    PlannedEnd.Now now = planned.look(source.folder, name);
-    if (planned.hasMoved(now) || now.next() >= 0) {
-      if (rows > 0) {
-        source.goOnWithout(name, "has changed since some of it was read");
-        return null;
-      }
-      planned = PlannedEnd.of(PlannedEnd.plan(source.folder, name, source.lister.length(name)));
-    } else {
-      planned = new PlannedEnd(planned.length(), now.note());
+    version = source.version(name);
+    boolean changed = hasChanged();
+    if (changed && rows > 0) {
+      source.goOnWithout(name, CHANGED);
+      return null;
     }
+    if (changed || planned.note().isEmpty()) {
+      planned = PlannedEnd.of(PlannedEnd.plan(source.folder, name, source.lister.length(name)));
+    }
+    end = end != null ? end : endNow();
     FileFormat.Reader opened = source.rowFormat().reader(this, source.choices::wants, rows);
     texts = TextFields.of(opened.schema().columns(), source.choices.text());
     List<Field> columns = new ArrayList<>(texts.type().parts());
@@ -111,7 +150,12 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
 
   @Override
   public Cursor cursor() {
-    return new Cursor(rows, planned.length() + " " + planned.note());
+    return new Cursor(
+        rows,
+        planned.length()
+            + " "
+            + planned.note()
+            + (end == null || source.level < LEVEL_WITH_END ? "" : " " + end));
   }
 
   @Override
@@ -126,6 +170,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
 
   @Override
   public void read(long offset, ByteBuffer into) throws IOException {
+    readSince = true;
     int wanted = into.remaining();
     if (source.folder.read(name, offset, into) < wanted) {
       throw new EOFException("%s in %s has become shorter".formatted(name, source.folder.url()));

@@ -158,7 +158,25 @@ class BoundedFolderTest {
     Path file = Files.writeString(in.resolve("a"), "1\n\"open\n3\n4\nla");
     var plan = plan();
     Files.writeString(file, "st\n", APPEND);
-    assertThat(read(plan)).containsExactly("1", "\"open", "3", "4");
+    assertThat(read(plan)).containsExactly("1", "\"open", "3", "4", "last");
+  }
+
+  @Test
+  void aLastLineThatIsStillBeingWrittenIsWaitedForUnlessItIsGivenUp() throws IOException {
+    Path file = Files.writeString(in.resolve("a"), "1\n2");
+    var plan = plan();
+    Files.writeString(file, "3", APPEND);
+    try (Source source = source()) {
+      Source.Reader reader = source.open(plan.getFirst(), plan.getFirst().start());
+      assertThat(reader.read(10, new Chunk())).isEqualTo(Status.WAITING);
+      assertThat(source.holdUp().orElseThrow()).contains("lost=a");
+    }
+    options = "?lost=a";
+    assertThat(read(plan)).containsExactly("1");
+    options = "";
+    String rest = "4".repeat(100_000);
+    Files.writeString(file, rest + "\n5\n", APPEND);
+    assertThat(read(plan)).containsExactly("1", "23" + rest);
   }
 
   @Test

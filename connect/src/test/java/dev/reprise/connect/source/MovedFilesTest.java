@@ -1,6 +1,7 @@
 package dev.reprise.connect.source;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +86,48 @@ class MovedFilesTest {
       run.start(1).readAll().commit();
       deliver("n\n7\n8\n");
       assertThat(String.join("", run.readAll().commit().committed)).contains("7", "8");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatGrewAsItsSubfolderWasMovedAndLinkedBackAsks(boolean seenToGo, @TempDir Path disk)
+      throws IOException {
+    Path sub = Files.createDirectory(in.resolve("sub"));
+    Files.writeString(sub.resolve("a"), "1\n");
+    Files.setPosixFilePermissions(disk, PosixFilePermissions.fromString("rwxr-x---"));
+    try (var run = follow()) {
+      run.start(1).readAll().commit().close();
+      Path moved = Files.writeString(disk.resolve("a"), "1\n2\n");
+      Files.setPosixFilePermissions(moved, PosixFilePermissions.fromString("rw-r-----"));
+      Files.delete(sub.resolve("a"));
+      Files.delete(sub);
+      if (seenToGo) {
+        run.start(1).readAll().commit().close();
+      }
+      Files.createSymbolicLink(sub, disk);
+      assertThat(run.start(1).readAll().commit().questions()).containsOnlyKeys("sub/a");
+      assertThat(run.answer("sub/a", false).readAll().commit().committed).containsExactly("1", "2");
+
+      run.close();
+      Path batch = Files.copy(moved, disk.resolve(".part"), COPY_ATTRIBUTES);
+      Files.move(Files.writeString(batch, "3\n", APPEND), moved, ATOMIC_MOVE);
+      assertThat(run.start(1).readAll().commit().committed)
+          .containsExactly("1", "2", "1", "2", "3");
+    }
+  }
+
+  @Test
+  void aSubfolderThatIsMadeAgainInPlaceHasNewFiles() throws IOException {
+    Path sub = Files.createDirectory(in.resolve("sub"));
+    Files.writeString(sub.resolve("a"), "1\n");
+    try (var run = follow()) {
+      run.start(1).readAll().commit().close();
+      Path next = Files.createDirectory(in.resolve(".next"));
+      Files.writeString(next.resolve("a"), "1\n2\n");
+      Files.delete(sub.resolve("a"));
+      Files.move(next, sub, ATOMIC_MOVE);
+      assertThat(run.start(1).readAll().commit().committed).containsExactly("1", "1", "2");
     }
   }
 }
