@@ -124,6 +124,24 @@ final class ColumnIds {
     return names;
   }
 
+  /**
+   * Refuses a match that would change the note by which a running version writes. That version goes
+   * on if this one is refused, and nothing says which of the two columns this one means.
+   */
+  void refuseToChange(ColumnIds noted) {
+    for (List<String> path : paths) {
+      if (!noted.isNew(path) && noted.idOf(path) != idOf(path)) {
+        String now = table.schema().findColumnName(noted.idOf(path));
+        throw new IllegalArgumentException(
+            "the column that '%s' went to %s. To send the rows' fields to the columns that have their names now, remove the table's property %s"
+                .formatted(
+                    String.join(".", path),
+                    now == null ? "has been dropped" : "is now called '" + now + "'",
+                    property));
+      }
+    }
+  }
+
   void note() {
     String text =
         paths.stream().map(it -> " " + idOf(it)).collect(joining("", table.uuid().toString(), ""));

@@ -25,7 +25,7 @@ record FencedOperations(TableOperations table, EpochNote note, @Nullable Publish
 
   @Override
   public void commit(TableMetadata base, TableMetadata changed) {
-    if (!Objects.equals(note.read(base), expected)) {
+    if (!Objects.equals(note.read(base, io()), expected)) {
       throw new IllegalStateException(
           "another leader has published to the table, or it was rolled back");
     }

@@ -78,6 +78,7 @@ final class IcebergSink implements PreparingSink, ReadableSink, Sink.Marks {
     TableFiles.check(table.properties(), widened);
     UpsertChecks.checkUpserts(table, ids.key());
     UpsertChecks.checkAppends(table.properties(), rows);
+    ids.refuseToChange(ColumnIds.asNoted(table, writer, rows));
     ids.note();
   }
 
@@ -212,7 +213,7 @@ final class IcebergSink implements PreparingSink, ReadableSink, Sink.Marks {
 
   @Override
   public @Nullable PublishedEpoch lastPublished(String publisher) {
-    return noteOf(publisher).read(place.load().operations().current());
+    return noteOf(publisher).readAndKeep(place.load());
   }
 
   @Override

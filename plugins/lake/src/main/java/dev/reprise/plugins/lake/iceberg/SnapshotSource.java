@@ -91,7 +91,9 @@ final class SnapshotSource implements Source {
     List<String> wanted =
         names.isEmpty()
             ? List.of()
-            : Stream.of(names.split("(?<!\\\\),")).map(it -> it.replace("\\,", ",")).toList();
+            : Stream.of(names.split("(?<!\\\\),"))
+                .map(it -> fieldOf(all, it.replace("\\,", ",")))
+                .toList();
     for (String name : wanted) {
       if (all.findField(name) == null) {
         throw new IllegalArgumentException(
@@ -105,6 +107,18 @@ final class SnapshotSource implements Source {
     Schema chosen = wanted.isEmpty() ? all : all.select(wanted);
     var _ = TableValues.schemaOf(chosen);
     return chosen;
+  }
+
+  /** A map may be read as a row, whose fields are its keys. */
+  private static String fieldOf(Schema all, String name) {
+    for (int dot = name.indexOf('.', 1); dot > 0; dot = name.indexOf('.', dot + 1)) {
+      String outer = name.substring(0, dot);
+      Types.NestedField field = all.findField(outer);
+      if (field != null && field.type().isMapType() && !name.startsWith(outer + ".value.")) {
+        return outer;
+      }
+    }
+    return name;
   }
 
   private List<FileScanTask> splits(Table table, long snapshot) throws IOException {

@@ -2,6 +2,7 @@ package dev.reprise.plugins.lake.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.reprise.api.Message;
@@ -17,6 +18,7 @@ import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.Connectors;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -354,6 +357,120 @@ class IcebergTableTest {
     assertThat(read("&columns=a\\,b,net prices.element.b")).containsExactly("[1, [[3]]]");
     assertThatThrownBy(() -> read("&columns=net prices.element.B"))
         .hasMessageContaining("has no column");
+  }
+
+  /** Another writer commits twice, and only its last snapshot is kept. */
+  private void expireAfterOthers() {
+    table().newAppend().commit();
+    table().newAppend().commit();
+    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+  }
+
+  private void loseEarlierMetadata() {
+    for (String value : List.of("a", "b")) {
+      table()
+          .updateProperties()
+          .set("write.metadata.previous-versions-max", "1")
+          .set("x", value)
+          .commit();
+    }
+  }
+
+  private PublishedEpoch lastPublished() throws IOException {
+    try (var sink = (BatchSink) connectors.sink("out", url)) {
+      return sink.lastPublished("p");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void aRollbackShowsAfterItsSnapshotsHaveExpired(int version, boolean traceless)
+      throws IOException {
+    write("&table.format-version=" + version, rowsOf(ID), List.of(List.of(1L)));
+    long first = table().currentSnapshot().snapshotId();
+    publish(rowsOf(ID), List.of(List.of(2L)));
+    table().manageSnapshots().rollbackTo(first).commit();
+    expireAfterOthers();
+    if (traceless) {
+      loseEarlierMetadata();
+      assertThatThrownBy(this::lastPublished).hasMessageContaining("reprise.snapshot.p.out");
+      table().updateProperties().remove("reprise.snapshot.p.out").commit();
+    }
+    assertThat(lastPublished().epoch()).isEqualTo(traceless ? 2 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExpiryMayClearTheIdOfAParent(boolean traceless) throws IOException {
+    write("", rowsOf(ID), List.of(List.of(1L)));
+    if (!traceless) {
+      table().newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    }
+    expireAfterOthers();
+    if (traceless) {
+      loseEarlierMetadata();
+    }
+    Path metadata =
+        Path.of(
+            ((BaseTable) table())
+                .operations()
+                .current()
+                .metadataFileLocation()
+                .replaceFirst("^file:", ""));
+    Files.writeString(
+        metadata, Files.readString(metadata).replaceAll("\"parent-snapshot-id\" *: *\\d+,", ""));
+    assertThat(table().currentSnapshot().parentId()).isNull();
+    assertThat(lastPublished()).isEqualTo(new PublishedEpoch(1, Instant.EPOCH));
+  }
+
+  /** Either its files are left, or the output looked while the table still had the history. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void anEpochOutlastsItsSnapshotAndTheTablesEarlierMetadata(int version, boolean watched)
+      throws IOException {
+    write("&table.format-version=" + version, rowsOf(ID), List.of(List.of(1L)));
+    if (watched) {
+      table().newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    }
+    for (int round = 0; round < 2; round++) {
+      expireAfterOthers();
+      if (watched) {
+        assertThat(lastPublished().epoch()).isEqualTo(1);
+      }
+      loseEarlierMetadata();
+    }
+    assertThat(lastPublished().epoch()).isEqualTo(1);
+    publish(rowsOf(ID), List.of(List.of(2L)));
+    assertThat(read("")).hasSize(watched ? 1 : 2);
+  }
+
+  /** The upgrade that is being checked may yet be refused, and the pipeline then runs on. */
+  @Test
+  void aCheckNeverSendsTheRunningVersionsValuesToAnotherColumn() throws IOException {
+    var schema = rowsOf(ID, column("amount", TypeName.INT));
+    write("", schema, List.of());
+    table().updateSchema().renameColumn("amount", "pence").commit();
+    table().updateSchema().makeColumnOptional("pence").commit();
+    table().updateSchema().addColumn("amount", Types.IntegerType.get()).commit();
+    Throwable refusal = catchThrowable(() -> write("", schema, List.of()));
+    publish(schema, List.of(List.of(1L, 10)));
+    assertThat(read("")).containsExactly("[1, 10, null]");
+
+    table().updateProperties().remove(refusal.getMessage().replaceFirst(".* ", "")).commit();
+    write("", schema, List.of(List.of(2L, 20)));
+    assertThat(read("")).containsExactly("[1, 10, null]", "[2, null, 20]");
+  }
+
+  @Test
+  void aMapsKeysMayBeNamedAsFields() throws IOException {
+    var map =
+        new RowSchema.Type(
+            TypeName.MAP,
+            0,
+            0,
+            List.of(column("key", TypeName.STRING), column("value", TypeName.INT)));
+    write("", rowsOf(ID, new Field("sizes", map, false)), List.of(List.of(1L, Map.of("width", 3))));
+    assertThat(read("&columns=sizes.width,sizes.key")).containsExactly("[{width=3}]");
   }
 
   private static RowSchema rowsOf(Field... columns) {

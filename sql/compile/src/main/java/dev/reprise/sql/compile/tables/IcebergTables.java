@@ -71,7 +71,10 @@ final class IcebergTables implements TableConnector {
     }
     return switch (type.getSqlTypeName()) {
       case ARRAY -> fields(name + ".element", requireNonNull(type.getComponentType()));
-      case MAP -> fields(name + ".value", requireNonNull(type.getValueType()));
+      // A row of scalars may be read as a map too.
+      case MAP ->
+          fields(name + ".value", requireNonNull(type.getValueType()))
+              .map(it -> it.equals(name + ".value") ? name : it);
       default -> Stream.of(name);
     };
   }
