@@ -13,9 +13,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a lookup from a table or a view. */
@@ -25,6 +27,9 @@ final class PostgresFinder implements RowFinder {
   private final RowSchema question;
   private final List<Column> matched;
   private final String query;
+
+  /** Which of the question's values each of the query's parameters is. */
+  private final List<Integer> parameters = new ArrayList<>();
 
   PostgresFinder(Address address, RowSchema question, RowSchema answer) throws IOException {
     this.question = question;
@@ -42,12 +47,13 @@ final class PostgresFinder implements RowFinder {
               .formatted(
                   answer.columns().stream()
                       .map(it ->
-                          select(table.column(it.name()), it.type())
+                          answerWith(table.column(it.name()), it.type())
                               + " AS "
                               + Sql.quote(it.name()))
                       .collect(joining(", ")),
                   table.quoted(),
                   matched.stream().map(it -> it.quoted() + " = ?").collect(joining(" AND ")));
+      IntStream.range(0, matched.size()).forEach(parameters::add);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -79,6 +85,17 @@ final class PostgresFinder implements RowFinder {
     return list.toString();
   }
 
+  private String answerWith(Column column, RowSchema.Type wanted) {
+    if (column.typeName().equals("bpchar")
+        && wanted.name() == RowSchema.TypeName.STRING
+        && matched.contains(column)) {
+      // The server ignores its padding, and the pipeline does not, so it gets that of the question.
+      parameters.add(matched.indexOf(column));
+      return "?::text";
+    }
+    return select(column, wanted);
+  }
+
   /** An expression whose JSON is that of the wanted type. A time with no zone counts as UTC. */
   private static String select(Column column, RowSchema.Type wanted) {
     String name = column.quoted();
@@ -94,13 +111,14 @@ final class PostgresFinder implements RowFinder {
 
   @Override
   public List<String> find(List<@Nullable Object> values) throws IOException {
-    Object[] texts = new Object[values.size()];
-    for (int i = 0; i < texts.length; i++) {
+    Object[] texts = new Object[parameters.size()];
+    for (int at = 0; at < texts.length; at++) {
+      int i = parameters.get(at);
       Object value = values.get(i);
       if (value == null || (value instanceof String text && text.indexOf(0) >= 0)) {
         return List.of();
       }
-      texts[i] = text(value, question.columns().get(i).type(), matched.get(i));
+      texts[at] = text(value, question.columns().get(i).type(), matched.get(i));
     }
     return ask(connection -> {
       try {

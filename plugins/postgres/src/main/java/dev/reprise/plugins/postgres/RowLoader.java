@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * copied straight in. Of those with a key, each key's last goes by way of a temporary table.
  */
 final class RowLoader {
-  private static final String STAGING = "pg_temp.reprise_staging";
+  static final String STAGING = "pg_temp.reprise_staging";
 
   /** A setting, and not a field, so that it is rolled back with the rows. */
   private static final String CHANGE =

@@ -39,6 +39,14 @@ final class RowSieve {
   private final List<TableRow> held = new ArrayList<>();
   private long heldBytes;
 
+  private enum Pass {
+    IN_ORDER,
+    GIVEN_UP,
+    SIFTING
+  }
+
+  private Pass pass = Pass.SIFTING;
+
   /** The deletions that are the last of their keys' rows. */
   private final Map<@Nullable String, TableRow> lasting = new HashMap<>();
 
@@ -57,22 +65,22 @@ final class RowSieve {
   }
 
   void load(List<Sink.Part> parts) throws SQLException, IOException {
+    var spellings = new KeySpellings(connection, loader.fit);
+    spellings.learn(parts);
     for (Sink.Part part : parts) {
-      part.readRows(this::noteDeletion);
+      part.readRows(spellings.before(this::noteDeletion));
     }
     if (replace(
-        List.copyOf(outlived.values()),
-        receiver -> {
-          for (Sink.Part part : parts) {
-            part.readLastRows(receiver);
-          }
-        })) {
+            List.copyOf(outlived.values()),
+            receiver -> {
+              for (Sink.Part part : parts) {
+                part.readLastRows(receiver);
+              }
+            })
+        || loadInOrder(parts, spellings)) {
       return;
     }
-    for (Sink.Part part : parts) {
-      part.readRows(this::hold);
-    }
-    loadHeld();
+    loadAll(parts, spellings);
     for (int before = Integer.MAX_VALUE; !waiting.isEmpty() && waiting.size() < before; ) {
       before = waiting.size();
       // A row that clashed with a later one has waited for it.
@@ -92,6 +100,45 @@ final class RowSieve {
     loadByHalves(stillWaiting(false), false);
   }
 
+  private void loadAll(List<Sink.Part> parts, KeySpellings spellings) throws IOException {
+    for (Sink.Part part : parts) {
+      part.readRows(spellings.before(this::hold));
+    }
+    loadHeld();
+  }
+
+  /**
+   * Loads all the rows as they came, with those of the outlived deletions that the table allows, or
+   * none.
+   */
+  private boolean loadInOrder(List<Sink.Part> parts, KeySpellings spellings)
+      throws SQLException, IOException {
+    if (outlived.isEmpty() || !loader.ownsItsRows()) {
+      return false;
+    }
+    Sql.run(connection, "SAVEPOINT trial");
+    pass = Pass.IN_ORDER;
+    loadAll(parts, spellings);
+    boolean loaded = pass == Pass.IN_ORDER;
+    pass = Pass.SIFTING;
+    return endTrial(loaded);
+  }
+
+  private boolean loadsInOrder(List<TableRow> rows) throws SQLException, IOException {
+    if (tryToLoad(rows, true) == null) {
+      return true;
+    }
+    return rows.size() == 1
+        ? isOutlived(rows.getFirst())
+        : loadsInOrder(rows.subList(0, rows.size() / 2))
+            && loadsInOrder(rows.subList(rows.size() / 2, rows.size()));
+  }
+
+  private boolean isOutlived(TableRow row) {
+    TableRow end = lasting.get(row.key());
+    return deletes(row) && (end == null || !end.id().equals(row.id()));
+  }
+
   private static boolean deletes(TableRow row) {
     return row.change() == TableRow.Change.DELETE;
   }
@@ -108,8 +155,7 @@ final class RowSieve {
   }
 
   private void hold(TableRow row) throws IOException {
-    TableRow end = lasting.get(row.key());
-    if (deletes(row) && (end == null || !end.id().equals(row.id()))) {
+    if (pass == Pass.SIFTING && isOutlived(row)) {
       return;
     }
     held.add(row);
@@ -139,7 +185,11 @@ final class RowSieve {
 
   private void loadHeld() throws IOException {
     try {
-      loadByHalves(held, true);
+      if (pass == Pass.SIFTING) {
+        loadByHalves(held, true);
+      } else if (pass == Pass.IN_ORDER && !loadsInOrder(held)) {
+        pass = Pass.GIVEN_UP;
+      }
     } catch (SQLException e) {
       throw new IOException(Sql.reason(e));
     }
@@ -248,7 +298,7 @@ final class RowSieve {
     return rows.isEmpty() ? null : loader.tryToLoad(each(rows), maySpread);
   }
 
-  private static CopyWriter.Rows each(List<TableRow> rows) {
+  static CopyWriter.Rows each(List<TableRow> rows) {
     return receiver -> {
       for (TableRow row : rows) {
         receiver.accept(row);

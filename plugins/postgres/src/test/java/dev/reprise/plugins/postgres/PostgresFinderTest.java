@@ -105,4 +105,13 @@ class PostgresFinderTest {
       assertThat(finder.find(List.of(1L))).hasSize(1);
     }
   }
+
+  @Test
+  void aPaddedKeyIsSpeltAsItWasAskedFor() throws IOException {
+    try (RowFinder finder = finder("'LDS'::char(5)", TypeName.STRING)) {
+      for (String key : List.of("LDS", "LDS  ")) {
+        assertThat(finder.find(List.of(key))).containsExactly("{\"k\":\"" + key + "\"}");
+      }
+    }
+  }
 }

@@ -740,6 +740,52 @@ class PostgresSinkTest {
     }
   }
 
+  record Branch(long id, @Nullable Long parent, @Nullable String name) {}
+
+  @Test
+  void anEpochThatIsSoundInItsOwnOrderIsLoaded() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t, name text UNIQUE);
+        INSERT INTO t VALUES (1, NULL, 'a'), (2, 1, 'b'), (3, NULL, 'c'), (4, 3, 'd')
+        """);
+    publish(
+        sink("t"),
+        Format.<Branch>rows().key("id").deletedIf(it -> it.name() == null),
+        Branch.class,
+        List.of(
+            new Branch(2, null, null),
+            new Branch(1, null, null),
+            new Branch(2, null, "a"),
+            new Branch(3, null, null),
+            new Branch(3, null, "e")));
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("2||a", "3||e", "4|3|d");
+  }
+
+  record Login(String name, int desk, boolean gone) {}
+
+  /** The first row of each key clashes, and could be loaded once its successor has been. */
+  @Test
+  void aRowThatClashedDoesNotOvertakeAnotherSpellingOfItsKey() throws IOException {
+    server.sql(
+        """
+        CREATE EXTENSION citext; CREATE TABLE t (name citext PRIMARY KEY, desk int UNIQUE CHECK (desk > 0), gone bool);
+        INSERT INTO t VALUES ('bob', 1, false)
+        """);
+    publish(
+        sink("t", "refused", "set-aside"),
+        Format.<Login>rows().key("name").deletedIf(Login::gone),
+        Login.class,
+        List.of(
+            new Login("ANN", 1, false),
+            new Login("no\0name", 9, false),
+            new Login("eve", 0, false),
+            new Login("ann", 2, false),
+            new Login("bob", 3, false)));
+    assertThat(server.sql("SELECT desk FROM t ORDER BY name")).containsExactly("2", "3");
+    assertThat(server.sql("SELECT count(*) FROM reprise_refused")).containsExactly("2");
+  }
+
   record Whole(BigInteger price) {}
 
   record Offer(BigDecimal price, List<@Nullable String> tags) {}
