@@ -80,6 +80,7 @@ public interface FamilyCall {
     return answer.result;
   }
 
+  /** The nodes that know the calls which release 0.5.0 lacks. */
   static List<Member> ableNodes(Reply.Cluster cluster) {
     return cluster.nodes().stream()
         .filter(it -> cluster.newestLevels().getOrDefault(it.id(), cluster.level()) >= LEVEL)

@@ -37,8 +37,11 @@ final class Submitter {
   }
 
   PipelineStatus run(Parallel.Call<Request.Submit, PipelineStatus> asker) throws IOException {
+    Request.Submit request;
+    PipelineStatus status;
     try {
-      return asker.apply(prepare());
+      request = prepare();
+      status = asker.apply(request);
     } catch (IllegalArgumentException refusal) {
       // A late repeat of the request may be refused after the first was taken.
       if (jar != null
@@ -48,6 +51,8 @@ final class Submitter {
       }
       throw refusal;
     }
+    InputBeginning.of(client, request.submission(), request.plan(), Set.of()).run();
+    return status;
   }
 
   private Request.Submit prepare() throws IOException {
@@ -60,6 +65,12 @@ final class Submitter {
     }
     FolderCheck.checkPlaces(job, store);
     History earlier = new Manifest(store, job.name()).read();
+    if (earlier.state() != History.State.ABSENT && !earlier.ended()) {
+      // Its sinks would be checked under the name of the pipeline that is using them.
+      throw new IllegalArgumentException(
+          "the name %s is taken, and its captures are kept under it; choose another"
+              .formatted(job.name()));
+    }
     int parallelism = job.parallelism() > 0 ? job.parallelism() : client.defaultParallelism();
     Plan plan = client.plan(job, parallelism, this::jar, Map.of(), true, Set.of());
     if (!ZoneHistory.zonesOf(plan).isEmpty()) {

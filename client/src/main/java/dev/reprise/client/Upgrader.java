@@ -65,6 +65,8 @@ final class Upgrader {
   private @Nullable ForkClaim claim;
   private boolean inputsWhole;
   private TableChoice tableChoice = TableChoice.USUAL;
+  private Set<String> carriedOn = Set.of();
+  private Parallel.Step beginNewInputs = () -> {};
   private @Nullable Check ofOutcome;
   private Parallel.@Nullable Step onceChecked;
   private boolean onlyChecks;
@@ -161,6 +163,12 @@ final class Upgrader {
   }
 
   private PipelineStatus run(Path jar) throws IOException {
+    PipelineStatus status = request(jar);
+    beginNewInputs.run();
+    return status;
+  }
+
+  private PipelineStatus request(Path jar) throws IOException {
     if (forks && client.isTaken(name)) {
       throw new IllegalArgumentException("the name " + name + " is taken; choose another");
     }
@@ -326,6 +334,7 @@ final class Upgrader {
       }
       throw e;
     }
+    beginNewInputs = InputBeginning.of(client, submission, plan, carriedOn);
     boolean asked = !forks;
     try {
       if (!forks) {
@@ -736,6 +745,7 @@ final class Upgrader {
                       .map(SourceIntake::forSource)
                       .toList());
     }
+    carriedOn = known.keySet();
     return known;
   }
 

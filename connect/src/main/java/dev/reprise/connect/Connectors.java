@@ -20,6 +20,7 @@ import dev.reprise.store.Stores;
 import dev.reprise.store.Url;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URLDecoder;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,7 +126,13 @@ public final class Connectors {
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());
     var guard = new ConnectorGuard(connector);
-    return guard.around(guard.call(() -> connector.source(address)));
+    Source source = guard.around(guard.call(() -> connector.source(address)));
+    try (InputStream columns = code.getResourceAsStream(Source.COLUMNS_IN_JAR + name)) {
+      if (columns != null) {
+        source.expect(List.of(new String(columns.readAllBytes(), UTF_8).split("\0", 0)));
+      }
+    }
+    return source;
   }
 
   /** Opens the cursor writer of an input that is not a folder. */

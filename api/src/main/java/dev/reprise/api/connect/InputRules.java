@@ -31,6 +31,11 @@ public interface InputRules {
     return true;
   }
 
+  /** Whether a new input needs {@link Source#begin}. */
+  default boolean mustBegin(Address input) {
+    return false;
+  }
+
   /** The URL that an upgrade or a fork has if it is not given one. */
   default String inherited(String url, boolean byAFork) {
     return url;

@@ -158,6 +158,25 @@ public interface Source extends Closeable {
   List<Partition> plan() throws IOException;
 
   /**
+   * Fixes where the input begins, if {@link #plan} can't, as it would leave something behind should
+   * the pipeline be refused. A command has this called once its pipeline is stored, if {@link
+   * InputRules#mustBegin} says so, and returns only afterwards. The command may be killed first,
+   * and a task may be running already, so a reader must be able to do the same.
+   */
+  default void begin(List<Partition> planned) throws IOException {}
+
+  /**
+   * A jar may have a file in this folder for each input, with the columns that it reads. A zero
+   * byte follows each.
+   */
+  String COLUMNS_IN_JAR = "META-INF/reprise/columns/";
+
+  /**
+   * Says which columns those are, before any other call. The source should fail if it lacks one.
+   */
+  default void expect(List<String> columns) {}
+
+  /**
    * The names of the partitions that exist now. Each task of an unbounded source calls this a few
    * times a second, and opens its share of the new ones at {@link Cursor#START}. The first call
    * must be up to date; later ones may answer from a cache that is a second or two old.

@@ -8,6 +8,7 @@ import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.client.CursorSurvey;
 import dev.reprise.client.EndpointSurvey;
+import dev.reprise.client.InputBeginning;
 import dev.reprise.client.MarkSurvey;
 import dev.reprise.client.ZoneSurvey;
 import dev.reprise.connect.Connectors;
@@ -123,7 +124,13 @@ final class Endpoints {
     if (cursors != null) {
       reply.write(Json.bytes(cursors.answer()));
     }
-    return survey != null || zones != null || cursors != null || marks != null;
+    InputBeginning beginning = InputBeginning.in(query);
+    if (beginning != null) {
+      try (var loan = new LoanedCode(jars, beginning.jar())) {
+        reply.write(Json.bytes(beginning.answer(connectors(loan, beginning.pipeline()))));
+      }
+    }
+    return survey != null || zones != null || cursors != null || marks != null || beginning != null;
   }
 
   List<Footprint> marks(MarkSurvey survey) throws IOException {

@@ -121,6 +121,65 @@ class PostgresIT {
         .noneMatch(it -> it.endsWith("zeros"));
   }
 
+  private static Path copying(String table, String columns, String read) throws IOException {
+    return Files.writeString(
+        dir.resolve(table + ".sql"),
+        """
+        CREATE TABLE %s (%s, PRIMARY KEY (id) NOT ENFORCED) WITH ('connector' = 'postgres-cdc', 'hostname' = '127.0.0.1', 'port' = '%d',
+          'database-name' = 'postgres', 'schema-name' = 'public', 'table-name' = '%1$s', 'username' = 'postgres',
+          'scan.startup.mode' = 'latest-offset');
+        CREATE TABLE %1$s_copy (id INT, n INT, PRIMARY KEY (id) NOT ENFORCED) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%3$d/postgres',
+          'table-name' = '%1$s_copy', 'username' = 'reprise', 'password' = '${secret:db}');
+        INSERT INTO %1$s_copy SELECT id, %4$s FROM %1$s;
+        """
+            .formatted(table, columns, server.port(), read));
+  }
+
+  private static void makeWithCopy(String table) throws IOException {
+    sql(
+        """
+        CREATE TABLE # (id int PRIMARY KEY, userid int, twice int GENERATED ALWAYS AS (2 * id) STORED);
+        ALTER TABLE # REPLICA IDENTITY FULL; CREATE TABLE #_copy (id int PRIMARY KEY, n int)
+        """
+            .replace("#", table));
+  }
+
+  @Test
+  void aColumnThatTheChangesLackIsNotReadAsNull() throws Exception {
+    makeWithCopy("users");
+    String columns = "id INT, userId INT, twice INT, later INT";
+    for (String wrong : List.of("userId", "twice", "later")) {
+      assertThatThrownBy(() -> reprise("submit", copying("users", columns, wrong), "--name=users"))
+          .hasMessageContaining("no column '" + wrong + "'");
+    }
+    reprise("submit", copying("users", columns, "id"), "--name=users", "--epoch=300ms");
+    reprise("upgrade", "users", copying("users", columns, "later"));
+    rig.awaitProblem("users", "no column 'later'");
+    sql("ALTER TABLE users ADD later int; INSERT INTO users (id, later) VALUES (1, 7)");
+    awaitRows("TABLE users_copy", "1|7");
+    rig.client.cancel("users");
+  }
+
+  /** A pipeline that is stopped stands for one whose tasks are slow to start. */
+  @Test
+  void anInputWithNoSnapshotGetsEveryChangeOnceItsCommandHasReturned() throws Exception {
+    makeWithCopy("early");
+    makeWithCopy("added");
+    reprise("submit", copying("early", "id INT", "id"), "--name=begun", "--epoch=300ms");
+    sql("INSERT INTO early VALUES (1)");
+    assertThat(sql("SELECT slot_name FROM pg_replication_slots")).contains("reprise_begun_early");
+    awaitRows("TABLE early_copy", "1|1");
+    rig.client.stop("begun");
+    Path next = copying("added", "id INT", "id");
+    Files.writeString(next, Files.readString(dir.resolve("early.sql")) + Files.readString(next));
+    reprise("upgrade", "begun", next);
+    assertThat(sql("SELECT slot_name FROM pg_replication_slots")).contains("reprise_begun_added");
+    sql("INSERT INTO added VALUES (2)");
+    rig.client.resume("begun");
+    awaitRows("TABLE added_copy", "2|2");
+    rig.client.cancel("begun");
+  }
+
   @Test
   void oneCommandPutsABugsWrongRowsRightInATableAndATopic() throws Exception {
     sql(

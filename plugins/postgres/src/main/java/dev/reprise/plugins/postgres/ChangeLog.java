@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangeLog {
   private static final long MILLIS_BEFORE_2000 = 946_684_800_000L;
   private static final Duration PULSE = Duration.ofMillis(500);
+  private static final Duration BETWEEN_MOVES = Duration.ofSeconds(5);
 
   private final SlotStream stream;
   private final Connection control;
@@ -68,10 +69,11 @@ final class ChangeLog {
     commit = position.last();
   }
 
-  /** Ends only by throwing. */
-  void run() throws SQLException, InterruptedException {
+  /** Returns only a place to which the slot must be moved, and which the stream can't confirm. */
+  long run() throws SQLException, InterruptedException {
     Instant askedAt = Instant.now();
     long end = ReplicationSlot.logEnd(control);
+    Instant mayEndAt = askedAt.plus(BETWEEN_MOVES);
     for (Instant pulse = askedAt; ; ) {
       ByteBuffer message = stream.poll();
       if (message != null) {
@@ -84,10 +86,13 @@ final class ChangeLog {
       }
       if (Instant.now().isAfter(pulse)) {
         pulse = Instant.now().plus(PULSE);
-        confirm();
+        boolean confirmed = stream.confirm(done());
         stream.checkServed();
         checkTable();
         if (position.lsn() >= end) {
+          if (!confirmed && Instant.now().isAfter(mayEndAt) && stream.isBehind(done())) {
+            return done();
+          }
           askedAt = Instant.now();
           end = ReplicationSlot.logEnd(control);
         }
@@ -95,8 +100,8 @@ final class ChangeLog {
     }
   }
 
-  private void confirm() throws SQLException {
-    stream.confirm(Math.min(compared, committed.get()));
+  private long done() {
+    return Math.min(compared, committed.get());
   }
 
   /** The stream says nothing of an altered table. */
@@ -171,8 +176,7 @@ final class ChangeLog {
    */
   private void add(byte[] line, ChangePosition after) throws SQLException, InterruptedException {
     while (!queue.offer(line, () -> after)) {
-      confirm();
-      Sql.run(control, "SELECT");
+      var _ = stream.confirm(done());
     }
     position = after;
   }

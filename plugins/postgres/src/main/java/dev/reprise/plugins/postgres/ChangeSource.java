@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +38,12 @@ final class ChangeSource implements Source {
 
   private final TableUrl url;
   private final ReplicationSlot slot;
+  private final String input;
   private final boolean copies;
   private final TableWatch watch;
   private final Duration patience;
   private final AtomicLong committed = new AtomicLong();
+  private List<String> expected = List.of();
   private volatile @Nullable String holdUp;
   private final List<Thread> reading = new ArrayList<>();
 
@@ -54,7 +57,9 @@ final class ChangeSource implements Source {
   /** {@code patience} is how long open transactions may hold it up before it says so. */
   ChangeSource(Address address, Duration patience) {
     this.patience = patience;
-    url = new TableUrl(address, "slot", "publication", "snapshot", "truncate", "altered");
+    url =
+        new TableUrl(address, "slot", "publication", "snapshot", "truncate", "altered", "slot-at");
+    input = address.toString();
     slot = ReplicationSlot.of(address);
     slot.checkNames();
     copies = url.oneOf("snapshot", "true", "false").equals("true");
@@ -85,6 +90,27 @@ final class ChangeSource implements Source {
     return false;
   }
 
+  @Override
+  public void expect(List<String> columns) {
+    expected = columns;
+  }
+
+  /** Any other would be null in every row. */
+  private void checkColumns(PostgresTable table) {
+    List<String> given =
+        table.columns().stream()
+            .filter(it -> !it.generated())
+            .map(PostgresTable.Column::name)
+            .toList();
+    for (String column : expected) {
+      if (!given.contains(column)) {
+        throw new IllegalArgumentException(
+            "the changes of %s have no column '%s'; they have %s. Case counts, and generated columns are left out"
+                .formatted(table.name(), column, given));
+      }
+    }
+  }
+
   /** The slot is made later, since a pipeline that is refused would leave it holding the log. */
   @Override
   public List<Partition> plan() throws IOException {
@@ -92,6 +118,7 @@ final class ChangeSource implements Source {
       PostgresTable table = PostgresTable.read(connection, url.table).stored();
       var _ = PrimaryKey.of(connection, table);
       Sql.run(connection, "TABLE " + table.quoted() + " LIMIT 0");
+      checkColumns(table);
       slot.check(connection, table);
       var _ = watch.first(connection);
       connect(url, FOR_REPLICATION).close();
@@ -108,6 +135,36 @@ final class ChangeSource implements Source {
     return List.of(
         new Partition(ROWS, start, Long.MAX_VALUE),
         new Partition(CHANGES, Cursor.START, Long.MAX_VALUE));
+  }
+
+  /** A task may be making the slot or the publication too, and then one of the two fails. */
+  @Override
+  public void begin(List<Partition> planned) throws IOException {
+    SlotOrigin origin = originOf(planned.getFirst());
+    Thread maker = Thread.ofVirtual().start(() -> keepMaking(origin));
+    reading.add(maker);
+    awaitEnd(maker);
+  }
+
+  private void keepMaking(SlotOrigin origin) {
+    while (!Thread.currentThread().isInterrupted()) {
+      try (Connection control = connect(url, Map.of())) {
+        slot.publish(control, PostgresTable.read(control, url.table), true);
+        if (!origin.isMade(control)) {
+          var _ = origin.create(control);
+        }
+        return;
+      } catch (SQLException | IllegalArgumentException e) {
+        holdUp = e.getMessage();
+        LockSupport.parkNanos(RETRY.toNanos() / 10);
+      }
+    }
+  }
+
+  /** Release 0.5.0 drew no number for an input, so its name stands for one. */
+  private SlotOrigin originOf(Partition rows) {
+    long drawn = rows.start().offset();
+    return new SlotOrigin(slot, drawn != 0 ? drawn : input.hashCode(), url.option("slot-at"));
   }
 
   private static InterruptedIOException interrupted() {
@@ -143,14 +200,15 @@ final class ChangeSource implements Source {
   @Override
   public Reader open(Partition partition, Cursor from) throws IOException {
     var queue = new ChangeQueue(ChangePosition.of(from), partition.name().equals(ROWS));
-    var origin = new SlotOrigin(slot, partition.start().offset());
+    var origin = originOf(partition);
     Thread thread =
         Thread.ofVirtual()
             .name(partition.name() + " of " + url.table)
             .start(() -> keepReading(queue, origin));
     reading.add(thread);
     if (queue.ofRows && !copies) {
-      awaitSlot(queue, thread);
+      awaitEnd(thread);
+      queue.checkFailure();
     }
     return queue;
   }
@@ -159,7 +217,7 @@ final class ChangeSource implements Source {
    * With no snapshot, a change from before the slot is lost. So no epoch ends without the slot, and
    * the reader of the rows ends as soon as it has that.
    */
-  private void awaitSlot(ChangeQueue queue, Thread reader) throws IOException {
+  private void awaitEnd(Thread reader) throws IOException {
     try {
       if (!reader.join(patience)) {
         throw new IOException(holdUp().orElse(CANNOT_BEGIN));
@@ -167,7 +225,6 @@ final class ChangeSource implements Source {
     } catch (InterruptedException _) {
       throw interrupted();
     }
-    queue.checkFailure();
   }
 
   /** A server that is away holds up this input, and does not fail the pipeline. */
@@ -183,6 +240,7 @@ final class ChangeSource implements Source {
             var _ = watch.follow(control, queue.end());
           }
           PostgresTable table = PostgresTable.read(control, url.table);
+          checkColumns(table);
           slot.publish(control, table, queue.end().isStart());
           if (queue.end().isStart()) {
             begin(control, origin, queue);
@@ -231,13 +289,15 @@ final class ChangeSource implements Source {
       throws SQLException, InterruptedException {
     PrimaryKey key = PrimaryKey.of(control, table);
     checkHistory(control, queue.end());
+    long done;
     try (Connection replication = connect(url, FOR_REPLICATION)) {
       var stream = new SlotStream(slot, replication, control);
       // Only now can nobody else move it.
       slot.checkHolds(control, queue.end());
       holdUp = null;
-      new ChangeLog(stream, control, table, key, queue, committed, watch).run();
+      done = new ChangeLog(stream, control, table, key, queue, committed, watch).run();
     }
+    slot.advance(control, done);
   }
 
   /**

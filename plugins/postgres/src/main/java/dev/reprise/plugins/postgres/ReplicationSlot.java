@@ -165,6 +165,13 @@ record ReplicationSlot(String name, String publication) {
         name);
   }
 
+  /** Lets the server forget its log up to there, once the stream has been closed. */
+  void advance(Connection connection, long lsn) throws SQLException {
+    evictEarlierReader(connection);
+    Sql.texts(
+        connection, "SELECT pg_replication_slot_advance(?, '0/0'::pg_lsn + ?::numeric)", name, lsn);
+  }
+
   /** Drops it, and the publication if that was named for it. */
   void drop(Connection connection) throws SQLException {
     evictEarlierReader(connection);

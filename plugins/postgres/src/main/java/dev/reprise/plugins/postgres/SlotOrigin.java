@@ -5,14 +5,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * Makes a slot, and knows it again until the input has committed a place in it. The statement that
  * makes it writes to the log whose it is and where it began.
  *
- * @param owner the number that the input drew when it was planned, or 0 if 0.5.0 planned it
+ * @param owner the number that the input drew when it was planned
+ * @param vouchedAt the place at which the user says that the slot is this input's own, if any
  */
-record SlotOrigin(ReplicationSlot slot, long owner) {
+record SlotOrigin(ReplicationSlot slot, long owner, @Nullable String vouchedAt) {
   /** Whether it exists. An earlier attempt's statement may still be making it. */
   boolean isMade(Connection connection) throws SQLException {
     boolean exists = slot.confirmed(connection).isPresent();
@@ -55,7 +58,8 @@ record SlotOrigin(ReplicationSlot slot, long owner) {
   long checkUnused(SlotStream stream, Connection control)
       throws SQLException, InterruptedException {
     long place = slot.confirmed(control).orElseThrow();
-    if (owner == 0) {
+    String spelt = LogSequenceNumber.valueOf(place).asString();
+    if (spelt.equals(vouchedAt)) {
       return place;
     }
     long end = Landmark.write(control).lsn();
@@ -71,7 +75,7 @@ record SlotOrigin(ReplicationSlot slot, long owner) {
       }
     }
     throw new IllegalArgumentException(
-        "the slot %s is not as this input made it: it is another's, or has moved, as after a restore. To begin from now, give the input another slot, or if nothing reads this one, run SELECT pg_drop_replication_slot('%1$s')"
-            .formatted(slot.name()));
+        "the slot %s is not as this input made it: it is another's, has moved, as after a restore, or was made by release 0.5.0. If it is this input's own, add slot-at=%2$s to the input's URL to read on from where it is. To begin from now, give the input another slot, or if nothing reads this one, run SELECT pg_drop_replication_slot('%1$s')"
+            .formatted(slot.name(), spelt));
   }
 }

@@ -18,9 +18,7 @@ final class SlotRules implements InputRules {
   /** A new snapshot lacks the deletions that the outputs of the same pipeline still need. */
   @Override
   public void checkRewind(Address was, Address is) {
-    if (was.pipeline().equals(is.pipeline())
-        || shareASlot(was, is)
-        || "false".equals(is.options().get("snapshot"))) {
+    if (was.pipeline().equals(is.pipeline()) || shareASlot(was, is) || hasNoSnapshot(is)) {
       throw new IllegalArgumentException(
           "input '%s' can't go back, since the slot %s keeps no change that has been committed. Use `reprise repair`, which needs no slot, or read the table anew, in a new pipeline or as a new input"
               .formatted(is.name(), ReplicationSlot.of(was).name()));
@@ -38,6 +36,16 @@ final class SlotRules implements InputRules {
                   others.pipeline(),
                   ReplicationSlot.of(others).publication()));
     }
+  }
+
+  /** With no snapshot, whatever precedes the slot is lost. */
+  @Override
+  public boolean mustBegin(Address input) {
+    return hasNoSnapshot(input);
+  }
+
+  private static boolean hasNoSnapshot(Address input) {
+    return "false".equals(input.options().get("snapshot"));
   }
 
   private static boolean shareASlot(Address one, Address other) {

@@ -58,9 +58,20 @@ final class SlotStream {
     return stream.getLastReceiveLSN().asLong();
   }
 
-  void confirm(long lsn) throws SQLException {
-    stream.setFlushedLSN(LogSequenceNumber.valueOf(lsn));
+  /**
+   * Lets the server forget its log up to there, or returns false if it can't. A server that takes
+   * any name for that of a synchronous standby would count this stream as one, once it had
+   * confirmed anything.
+   */
+  boolean confirm(long lsn) throws SQLException {
+    boolean safe = !Sql.texts(control, "SHOW synchronous_standby_names").getFirst().contains("*");
+    stream.setFlushedLSN(safe ? LogSequenceNumber.valueOf(lsn) : LogSequenceNumber.INVALID_LSN);
     stream.forceUpdateStatus();
+    return safe;
+  }
+
+  boolean isBehind(long lsn) throws SQLException {
+    return slot.confirmed(control).orElse(lsn) < lsn;
   }
 
   /**

@@ -212,6 +212,23 @@ class ChangeSourceTest extends FollowedTable {
         INSERT INTO # VALUES (1, 1), (2, 2); CREATE PUBLICATION reprise_p_# FOR TABLE #;
         SELECT pg_create_logical_replication_slot('reprise_p_#', 'pgoutput')\
         """);
+    options.put(
+        "slot-at",
+        sql("SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = 'reprise_p_#'")
+            .getFirst());
+  }
+
+  @Test
+  void anInputThatAnEarlierReleasePlannedTakesAnUnmarkedSlotOnlyIfItIsVouchedFor()
+      throws Exception {
+    makeTwoRowsAndTheSlot();
+    String place = options.remove("slot-at");
+    open(Cursor.START);
+    assertThatIOException().isThrownBy(() -> readUpTo(1)).withMessageContaining("slot-at=" + place);
+    options.put("slot-at", place);
+    open(Cursor.START);
+    catchUp();
+    assertThat(changes).hasSize(2);
   }
 
   /** The reader had got halfway through the rows, to their end, or into the log. */
@@ -419,6 +436,35 @@ class ChangeSourceTest extends FollowedTable {
       catchUp();
       assertThat(link.hasLostOne()).isTrue();
       assertThat(changes).hasSize(1);
+    }
+  }
+
+  @Test
+  void itIsNotTakenForASynchronousStandbyAndStillFreesTheLog() throws Exception {
+    followOneRow();
+    String standbys = "SELECT 1 FROM pg_stat_replication WHERE sync_priority > 0";
+    try {
+      sql("ALTER SYSTEM SET synchronous_standby_names = '*'");
+      server.crash();
+      String end =
+          sql("SET synchronous_commit = local; UPDATE # SET v = 2; SELECT"
+                  + " pg_current_wal_flush_lsn()")
+              .getFirst();
+      readUpTo(2);
+      while (sql("SELECT confirmed_flush_lsn >= '"
+              + end
+              + "' FROM pg_replication_slots WHERE slot_name = 'reprise_p_#'")
+          .contains("f")) {
+        read(10);
+        source.committed(Map.of("changes", reader.cursor()));
+      }
+      sql("SET synchronous_commit = local; UPDATE # SET v = 3");
+      readUpTo(3);
+      assertThat(sql(standbys)).isEmpty();
+      assertThat(changes).extracting(it -> it.at("/after/v").asInt()).containsExactly(1, 2, 3);
+    } finally {
+      sql("ALTER SYSTEM RESET synchronous_standby_names");
+      server.crash();
     }
   }
 }

@@ -107,6 +107,7 @@ class TableWatchTest extends FollowedTable {
           ALTER TABLE # ADD w int DEFAULT 7 | VACUUM FULL #
           ALTER TABLE # ADD w text DEFAULT 'a' | UPDATE # SET v = 2; CLUSTER # USING #_pkey
           CREATE PUBLICATION @ FOR ALL TABLES | VACUUM FULL #
+          ALTER TABLE # ADD w text; CREATE PUBLICATION @ FOR ALL TABLES | UPDATE # SET v = 2; VACUUM FULL #
           ALTER TABLE # ADD e #_e | ALTER TYPE #_e ADD VALUE 'b' BEFORE 'a'
           ALTER TABLE # ADD g int GENERATED ALWAYS AS (7) STORED | ALTER TABLE # DROP g, ADD g int
           SELECT | ALTER TABLE # ADD d #_d

@@ -28,6 +28,7 @@ final class PipelineOutline {
   record Feed(String text, List<String> updatedBy) {}
 
   final Map<String, String> inputs = new TreeMap<>();
+  final Map<String, List<String>> expectedColumns = new TreeMap<>();
   final Map<String, String> outputs = new TreeMap<>();
   private final Map<String, Scripted.Part> parts = new LinkedHashMap<>();
   private final Map<String, Scripted.Basis> bases = new LinkedHashMap<>();

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.Source;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.runtime.Weighted;
@@ -85,6 +86,12 @@ final class ScriptJar {
         SERVICES + Connector.class.getName(),
         (PrintConnector.class.getName() + "\n" + SequenceConnector.class.getName())
             .getBytes(UTF_8));
+    translator.outline.expectedColumns.forEach((input, columns) -> {
+      if (!columns.isEmpty()) {
+        contents.entries.put(
+            Source.COLUMNS_IN_JAR + input, (String.join("\0", columns) + "\0").getBytes(UTF_8));
+      }
+    });
     contents.pack(jar);
   }
 

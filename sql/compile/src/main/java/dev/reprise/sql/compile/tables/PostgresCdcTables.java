@@ -36,6 +36,11 @@ final class PostgresCdcTables implements TableConnector {
         query);
   }
 
+  @Override
+  public boolean expectsColumns() {
+    return true;
+  }
+
   private static String quoted(TableOptions options, String key) {
     return '"' + JdbcTables.inPath(options, key).replace("\"", "\"\"") + '"';
   }

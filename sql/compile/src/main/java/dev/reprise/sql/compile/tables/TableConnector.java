@@ -30,6 +30,13 @@ interface TableConnector {
     throw unable(table, options, "read");
   }
 
+  /**
+   * Whether its source is told which columns are read, so that it can refuse those that it lacks.
+   */
+  default boolean expectsColumns() {
+    return false;
+  }
+
   /** {@code updates} is whether the query may retract or replace its rows. */
   default String output(Table table, TableOptions options, boolean updates) {
     throw unable(table, options, "written");

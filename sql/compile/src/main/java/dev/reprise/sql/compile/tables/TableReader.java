@@ -27,6 +27,7 @@ public final class TableReader {
   private final Translation translation;
   private final RecordSource records;
   private final String variable;
+  private final List<String> expected;
   private final Map<String, String> order = new TreeMap<>();
 
   /**
@@ -54,6 +55,15 @@ public final class TableReader {
         TableConnectors.nameOf(options).equals("datagen")
             ? new GeneratedSource(table, options, translation)
             : new FormattedSource(all, options, connector, translation);
+    expected =
+        all.stream()
+            .filter(_ -> connector.expectsColumns())
+            .flatMap(it -> it.columns().stream())
+            .distinct()
+            .map(table.stored()::get)
+            .filter(it -> it.metadataKey() == null)
+            .map(it -> it.name().text())
+            .toList();
     String future = options.flag("scan.allow-future-times") ? ".allowFutureTimes()" : "";
     TableUrls.pass(options, "scan.after", order, "after");
     TableUrls.pass(options, "scan.continues", order, "continues");
@@ -67,6 +77,11 @@ public final class TableReader {
                     records.arguments(),
                     future,
                     time == null ? ".untimed()" : eventTime((PlanStep.Calc) time)));
+  }
+
+  /** The columns that the input's source must have. */
+  public List<String> expectedColumns() {
+    return expected;
   }
 
   public String url() {
