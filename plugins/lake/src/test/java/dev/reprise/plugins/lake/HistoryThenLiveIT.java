@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,34 @@ class HistoryThenLiveIT {
     Files.move(dir.resolve("archive"), dir.resolve("gone"));
     assertThat(String.join("\n", reprise.ok("replay", "row.bundle")))
         .contains("identical", "archive");
+  }
+
+  /** Both inputs have the minutes around the seam. */
+  @Test
+  void theGuidesSeamLosesNoRowOfAnOverlap() throws Exception {
+    String guide = Files.readString(Command.REPOSITORY.resolve("docs/guides/history-then-live.md"));
+    Files.writeString(
+        dir.resolve("seam.sql"),
+        guide
+            .substring(guide.indexOf("## The seam"))
+            .split("```(sql)?", -1)[1]
+            .replace("'source.monitor-interval' = '1 s', ", ""));
+    for (String folder : List.of("archive", "live")) {
+      int from = folder.equals("live") ? -10 : -20;
+      Files.write(
+          Files.createDirectory(dir.resolve(folder)).resolve("rows.jsonl"),
+          IntStream.range(from, from + 30)
+              .mapToObj(i ->
+                  "{\"ts\":\"%tF %<tT\"}"
+                      .formatted(LocalDateTime.of(2027, 1, 1, 0, 0).plusMinutes(i)))
+              .toList());
+    }
+    var reprise = new Command(dir);
+    try (var _ = reprise.startNode()) {
+      reprise.ok("submit", "seam.sql", "--name", "seam", "--parallelism", "2", "--wait");
+    }
+    assertThat(DuckDb.run("SELECT count(*), sum(orders) FROM '" + dir + "/counts/*.jsonl'"))
+        .containsExactly("40|40");
   }
 
   private void write(String folder, int from, int to, String line) throws Exception {
