@@ -231,6 +231,14 @@ final class Translator implements Translation {
     return translate(step, null, true);
   }
 
+  @Override
+  public RowFlow aside(PlanStep step) {
+    underWay.push(new Frame(step, new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>()));
+    RowFlow flow = translate(step);
+    underWay.pop();
+    return flow;
+  }
+
   private RowFlow translate(PlanStep step, @Nullable Set<Integer> wanted, boolean exact) {
     Set<Integer> upsertKey = wanted != null && wanted.equals(UniqueKey.of(step)) ? wanted : null;
     String identity =

@@ -103,6 +103,10 @@ class StateTtlTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT a.n, b.n FROM t a JOIN (SELECT DISTINCT k, n FROM t WHERE n = 0 UNION ALL SELECT k,"
+            + " n FROM t WHERE n < 0) b ON a.k = b.k WHERE a.n > 0",
+        "SELECT a.n, 0 FROM (SELECT DISTINCT k, n FROM t WHERE n = 0) b JOIN t a ON a.k = b.k WHERE"
+            + " a.n > 0",
         "SELECT n, 0 FROM t WHERE n > 0 AND k IN (SELECT k FROM t WHERE n = 0)",
         "SELECT n, 0 FROM t a WHERE n > 0 AND EXISTS (SELECT 1 FROM t WHERE n = 0 AND k = a.k)",
         "SELECT a.n, b.n FROM (SELECT DISTINCT k, n FROM t WHERE n = 0) b LEFT JOIN t a ON a.k ="

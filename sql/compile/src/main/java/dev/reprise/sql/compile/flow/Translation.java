@@ -25,6 +25,11 @@ public interface Translation {
   RowFlow translate(PlanStep step);
 
   /**
+   * Translates stateless steps over ones that have been translated, for rows that change no result.
+   */
+  RowFlow aside(PlanStep step);
+
+  /**
    * Translates an input for a consumer that keeps only the latest row for each value of {@code
    * key}. A step whose rows have exactly that unique key may then leave out each retraction that is
    * followed by its replacement, and says so with {@link RowFlow#upserts}.

@@ -58,7 +58,22 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
         sides.canPair(true),
         sides.canPair(false),
         t.ttl(),
-        distinct.repeats(true) + ", " + distinct.repeats(false));
+        distinct.repeats(true) + ", " + distinct.repeats(false) + renewals(distinct));
+  }
+
+  private String renewals(DistinctSides distinct) {
+    if (!distinct.hasRenewals()) {
+      return "";
+    }
+    var renewals =
+        new JoinSides(
+            t,
+            distinct.renewals(true, sides.left()),
+            distinct.renewals(false, sides.right()),
+            step.condition());
+    return ", %s.connect(%s)"
+        .formatted(
+            renewals.keyed(sides.equalities(), true), renewals.keyed(sides.equalities(), false));
   }
 
   private RowFlow window(WindowColumns left, WindowColumns right) {

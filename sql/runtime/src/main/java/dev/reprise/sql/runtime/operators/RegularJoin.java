@@ -30,23 +30,77 @@ public final class RegularJoin {
       StateTtl ttl,
       boolean leftRepeats,
       boolean rightRepeats) {
-    JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter(), ttl);
-    JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter(), ttl);
-    Side<L, R, O> left = new Side<>(leftRows, rightRows, rule, leftCanPair, leftRepeats);
-    Side<R, L, O> right =
-        new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats);
-    return ttl.sweeping(
-        lefts.connect(rights).keeping(leftRows.fields()).keeping(rightRows.fields()),
+    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats);
+    return both.process(lefts.connect(rights), name, ttl, both::take);
+  }
+
+  /** The same, with more rows of either side that only renew those which equal them. */
+  public static <K, L, R, O> Flow<O> of(
+      KeyedFlow<K, L> lefts,
+      KeyedFlow<K, R> rights,
+      String name,
+      JoinRule<L, R, O> rule,
+      Predicate<L> leftCanPair,
+      Predicate<R> rightCanPair,
+      StateTtl ttl,
+      boolean leftRepeats,
+      boolean rightRepeats,
+      KeyedFlow<K, Either<L, R>> renewals) {
+    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats);
+    return both.process(
+        lefts.connect(rights).connect(renewals),
         name,
-        Boolean.class,
-        rule.resultType(),
+        ttl,
         (either, state, out) -> {
           switch (either) {
-            case Either.Left<L, R>(L row) -> left.take(row, state, out);
-            case Either.Right<L, R>(R row) -> right.take(row, state, out);
+            case Either.Left(var row) -> both.take(row, state, out);
+            case Either.Right(var row) -> both.renew(row, state);
           }
-        },
-        (state, now) -> Math.min(leftRows.expire(state, now), rightRows.expire(state, now)));
+        });
+  }
+
+  private record Both<L, R, O>(Side<L, R, O> left, Side<R, L, O> right) {
+    static <L, R, O> Both<L, R, O> of(
+        JoinRule<L, R, O> rule,
+        Predicate<L> leftCanPair,
+        Predicate<R> rightCanPair,
+        StateTtl ttl,
+        boolean leftRepeats,
+        boolean rightRepeats) {
+      JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter(), ttl);
+      JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter(), ttl);
+      return new Both<>(
+          new Side<>(leftRows, rightRows, rule, leftCanPair, leftRepeats),
+          new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats));
+    }
+
+    <K, T> Flow<O> process(
+        KeyedFlow<K, T> rows,
+        String name,
+        StateTtl ttl,
+        KeyedFlow.OnRecord<T, Boolean, O> onRecord) {
+      return ttl.sweeping(
+          rows.keeping(left.own.fields()).keeping(right.own.fields()),
+          name,
+          Boolean.class,
+          left.rule.resultType(),
+          onRecord,
+          (state, now) -> Math.min(left.own.expire(state, now), right.own.expire(state, now)));
+    }
+
+    void take(Either<L, R> either, KeyState<?> state, Emitter<O> out) {
+      switch (either) {
+        case Either.Left<L, R>(L row) -> left.take(row, state, out);
+        case Either.Right<L, R>(R row) -> right.take(row, state, out);
+      }
+    }
+
+    void renew(Either<L, R> either, KeyState<?> state) {
+      switch (either) {
+        case Either.Left<L, R>(L row) -> left.own.renew(state, row);
+        case Either.Right<L, R>(R row) -> right.own.renew(state, row);
+      }
+    }
   }
 
   /** One side's view of the join, in which it is the left. */
