@@ -38,3 +38,13 @@ So the fallback needs more than slow reading. The source must learn a line's tim
 Its consumers must say when their timers have fired, and the leader must tell this wait from slow code. None of that was built, and a plain `process` still waits.
 
 With the change, the case with `inTimeOrder` had at most 2,559 ticks in an epoch.
+
+## A fourth look, after 0.5.0
+
+This found and mended [a commoner stall](timers-between-records-hold-the-epoch.md), in which many records each pass some timers. For one record that passes thousands, the fallback was designed in full, now that an epoch can run again. It was not built.
+
+A stuck task would report its record's stamp. A second attempt would fail at the first line that reaches the stamp, and a third would stop before that line, send the stamp as its watermark, and wait. That needs no change to any reader. But it has these faults.
+
+- It restarts twice for each leap, and repeats lookups and at-least-once output each time.
+- It serves one ordered partition. Each further partition needs another restart, and a record that an earlier operator's timer made has no line.
+- The watermark is committed epochs before its line. If a trial ignores it, `try` withdraws ticks that no change touched. If a trial follows it, a fix of the very timestamp that leapt finds its record late. Either trades a long epoch for a wrong verdict.

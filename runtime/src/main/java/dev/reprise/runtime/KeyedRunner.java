@@ -48,6 +48,8 @@ final class KeyedRunner extends TaskRunner {
   /** The batch that the driver is giving out. */
   private Inbox.@Nullable Arrival current;
 
+  private long recordsAfterCurrent;
+
   /** Puts back the lookups that were started for that batch. It is null until they have been. */
   private @Nullable Runnable restoreCalls;
 
@@ -64,6 +66,11 @@ final class KeyedRunner extends TaskRunner {
 
   /** How many records and timers may have set a clock timer since those were last fired. */
   private long eventsSinceRing;
+
+  /** The epoch's events that were timers, and while more fire, how many were records. */
+  private volatile long timerEvents;
+
+  private volatile long recordsBeforeTimers = -1;
 
   private volatile @Nullable String holdUp;
 
@@ -132,7 +139,7 @@ final class KeyedRunner extends TaskRunner {
     boolean firing = driver.mustFire();
     boolean awaitsTables = task.timersDue() && !firing;
     if (firing && !makingWay) {
-      fireSlice();
+      fireTimers(this::fireSlice);
     }
     makingWay = false;
     if (!driver.mustFire()) {
@@ -149,18 +156,39 @@ final class KeyedRunner extends TaskRunner {
       return firing ? 0 : Math.min(sleep, Math.max(0, inbox.graceLeftNanos()));
     }
     if (!driver.waitsForTimers(hurried)) {
-      takeInHand(Rows.packedCount(arrival.batch().records()));
+      takeInHand(recordsLeft());
       handle(arrival, hurried);
-      takeInHand(0);
       makingWay = hurried && overtaken;
     }
+    // Until a barrier comes, nothing shows whether the records would go ahead of the timers.
+    takeInHand(barrierIsComing() ? recordsLeft() : 0);
     return 0;
+  }
+
+  private int recordsLeft() {
+    return current == null ? 0 : (int) Math.max(0, recordsAfterCurrent - recordsHandled());
+  }
+
+  @Override
+  long recordsHandled() {
+    long before = recordsBeforeTimers;
+    return before >= 0 ? before : task.outbox().events() - timerEvents;
+  }
+
+  private void fireTimers(Runnable firing) {
+    recordsBeforeTimers = recordsHandled();
+    firing.run();
+    timerEvents = task.outbox().events() - recordsBeforeTimers;
+    recordsBeforeTimers = -1;
   }
 
   private Inbox.@Nullable Arrival poll() {
     current = driver.poll();
     if (current == null && inbox.graceLeftNanos() <= 0) {
       current = driver.pollGrace();
+    }
+    if (current != null) {
+      recordsAfterCurrent = recordsHandled() + Rows.packedCount(current.batch().records());
     }
     if (!inbox.idle()) {
       shipper.sayAwake();
@@ -183,7 +211,11 @@ final class KeyedRunner extends TaskRunner {
     long before = task.outbox().events();
     for (LogEntry.Cause next; (next = driver.next(hurried)) != null; ) {
       restore.run();
-      apply(next);
+      if (next instanceof LogEntry.DueKeys overdue) {
+        fireTimers(() -> apply(overdue));
+      } else {
+        apply(next);
+      }
       driver.afterCause();
     }
     eventsSinceRing += task.outbox().events() - before;
@@ -198,6 +230,7 @@ final class KeyedRunner extends TaskRunner {
       record(new LogEntry.Aligned(arrival.channel()));
       if (inbox.allAligned()) {
         endEpoch(barrier);
+        timerEvents = 0;
         driver.beginEpoch(barrier.standings());
         holdUp = driver.holdUp();
       }
@@ -231,7 +264,7 @@ final class KeyedRunner extends TaskRunner {
     }
     long before = task.outbox().events();
     taskEffects.prepare(due);
-    apply(due);
+    fireTimers(() -> apply(due));
     driver.afterCause();
     rings.end(task.outbox().events() - before, waitNanos());
     return 0;

@@ -49,14 +49,18 @@ final class ReadSizes {
     rested = true;
   }
 
-  /** The most records that the next read may have, which is {@code first} until there were any. */
+  /** The most records that the next read may have, which is {@code first} until there were any. So many wait for their lookups together, so a longer read has whole rounds of them. */
   int limit(int first) {
     if (rested) {
       rested = false;
       mark(0);
     }
-    limit = !timed ? Integer.MAX_VALUE : begun ? handled.limit() : first;
+    limit = !timed ? Integer.MAX_VALUE : begun ? inRounds(handled.limit(), first) : first;
     return limit;
+  }
+
+  private static int inRounds(int records, int round) {
+    return records < round ? records : records - records % round;
   }
 
   /** Says that so many bytes are about to be handled, and guesses how many records they have. */

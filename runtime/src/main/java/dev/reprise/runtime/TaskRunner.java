@@ -76,7 +76,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private final LongAdder carriedNanos = new LongAdder();
   private long events;
 
-  /** About how many events the epoch will have after the read or batch in hand, or else 0. */
+  /** About how many records the epoch will have after the read or batch in hand, or else 0. */
   private volatile long inHandUntil;
 
   /** Only the watchdog uses it. */
@@ -172,7 +172,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Says that it begins a read or batch of so many records, or with 0 that it has left off. */
   final void takeInHand(int records) {
-    inHandUntil = records == 0 ? 0 : task.outbox().events() + records;
+    inHandUntil = records == 0 ? 0 : recordsHandled() + records;
+  }
+
+  /** How many of the epoch's events were records. Any thread may ask, and may be told too few. */
+  long recordsHandled() {
+    return task.outbox().events();
   }
 
   /** How many records wait behind those in hand. Any thread may ask. */
@@ -189,7 +194,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     if (until == 0) {
       return false;
     }
-    long handled = task.outbox().events();
+    long handled = recordsHandled();
     long left = Math.max(0, until - handled) + queuedRecords();
     return swamping.look(epoch, handled + taskEffects.answers(), left, waitNanos, now)
         && (barrierIsComing() || owner.assignment.submission().epochMillis() == Submission.BY_WORK);

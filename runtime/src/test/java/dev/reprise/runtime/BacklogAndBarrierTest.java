@@ -92,6 +92,53 @@ class BacklogAndBarrierTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soAreQuickRecordsThatEachWaitForSlowTimers(boolean beforeAWindow) throws Exception {
+    write(LongStream.range(0, 500).map(n -> 50 * n));
+    var begun = new CompletableFuture<>();
+    PipelineDefinition ticking =
+        pipeline -> {
+          var ticks =
+              pipeline
+                  .read("in", Long.class)
+                  .eventTime(n -> n, Duration.ZERO)
+                  .keyBy(_ -> "meter")
+                  .<Long, Long>process(
+                      "tick",
+                      Long.class,
+                      Long.class,
+                      (n, state, _) -> state.wakeAt(n + 1),
+                      (_, state, out) -> {
+                        begun.complete(true);
+                        LockSupport.parkNanos(1_000_000);
+                        out.emit(state.time());
+                        if (state.watermark() != Long.MAX_VALUE) {
+                          state.wakeAt(state.time() + 1);
+                        }
+                      });
+          if (beforeAWindow) {
+            ticks =
+                ticks
+                    .keyBy(_ -> "all")
+                    .window(Windows.tumbling(Duration.ofSeconds(1)))
+                    .aggregate("count", Long.class, Aggregate.count(), (_, _, n) -> n);
+          }
+          ticks.writeTo("out");
+        };
+    try (var run = new LocalPipeline(ticking, in.toString()).start(1)) {
+      run.until("the first timer", begun::isDone);
+
+      run.inject();
+
+      Report report;
+      do {
+        report = run.await(Report.class);
+      } while (!(report instanceof Report.Failed || report instanceof Report.Checkpointed));
+      assertThat(report instanceof Report.Failed it && it.swamped()).as("%s", report).isTrue();
+    }
+  }
+
   @Test
   void aTaskThatWaitsForASlowStoreIsNotReported() throws Exception {
     write(LongStream.range(0, 9_000));

@@ -44,6 +44,23 @@ class SlowRecordsTest {
     }
   }
 
+  @Test
+  void aReadFillsItsLastRoundOfLookups() {
+    var sizes = new ReadSizes(() -> nanos);
+    sizes.beginTiming();
+    long all = 0;
+
+    for (int read = 0; read < 100; read++) {
+      int records = sizes.limit(64);
+      var _ = sizes.begin(10 * records, () -> 0);
+      nanos += Math.ceilDiv(records, 64) * 300 * MILLI;
+      sizes.end(records, 300 * MILLI);
+      all += records;
+    }
+
+    assertThat(all).isGreaterThan(63 * nanos / (300 * MILLI));
+  }
+
   /** Looks four times a second for a minute. */
   private static boolean isEverSwamped(long records, long waitNanos, LongUnaryOperator doneAtLook) {
     var swamping = new Swamping();

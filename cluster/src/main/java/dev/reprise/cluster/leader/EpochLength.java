@@ -126,7 +126,8 @@ final class EpochLength {
     if (!backlog) {
       return WORK_MILLIS;
     }
-    return live
+    // The first reads are whole, so the first barrier may wait behind seconds of work.
+    return live || backlogMillis == 0
         ? Math.clamp(backlogMillis, FIRST_BACKLOG_WORK_MILLIS, BACKLOG_WORK_MILLIS)
         : BACKLOG_WORK_MILLIS;
   }

@@ -69,6 +69,14 @@ class EpochLengthTest {
   }
 
   @Test
+  void aBacklogsFirstEpochLeavesTimeForAQueueWhoseSpeedIsNotYetKnown() {
+    rig.world.behind = true;
+    Ledger ledger = start(Submission.BY_WORK, 1, Retention.DEFAULT);
+
+    assertThat(rig.timeUntil(() -> ledger.history().lastEpoch() == 1)).isLessThan(9_000);
+  }
+
+  @Test
   void aLiveInputsEpochsGrowWithItsBacklog() {
     rig.world.behind = true;
     rig.world.live = true;
