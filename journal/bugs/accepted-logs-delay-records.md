@@ -33,3 +33,12 @@ A pipeline that logs far more than it writes can therefore still be delayed if t
 **Tests.** `UploadQueueTest.logsInFlightAreWhatALinkThatCarriesStateAndOutputDrainsInAnEpoch`, `LogAllowanceTest`, and new cases in `RecordingTest`, `CongestionTest` and `StoreProbeTest`. They were written with the fix, whose methods most of them need. Only `aLongHoldEndsOnceACheckpointShowsThatTheLinkHasRoomAgain` was seen to fail first.
 
 **Cost.** In the case, a node makes 19 requests for an epoch's logs where it made one, and the manifest lists each object.
+
+A job of 200,000 records of 3 kB, with 443 MiB of logs and 2 s epochs, shows the worst of it, since it ends as the limit is still growing. These are its second and third runs on one node, on three cores that tests were also using.
+
+| Store | Before | After |
+|---|---|---|
+| Directory | 2.0 and 1.5 s; 14 and 17 objects | 2.6 and 2.6 s; 227 and 201 objects |
+| MinIO | 2.6 and 2.6 s, with no tests beside it; 20 and 27 objects | 4.1 and 3.7 s; 344 and 317 objects |
+
+No run had a gap. A long run, a real S3 and `faults/run pressure` were not tried here.

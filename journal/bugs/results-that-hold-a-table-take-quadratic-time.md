@@ -13,4 +13,4 @@
 **Cost.** The manual says that what code keeps is shared as in plain Java, but a new run used to hide some of that. Say a function resets a large kept table to the values that it already has, and a step changes the table only for a late result. Another branch now sees that change, as in plain Java, where it did not.
 Our first test of a refilled table had about that shape, and failed. A table that is seen to change is treated as before.
 
-**Still slow.** Results with large or opaque parts of their own, with a new view of a table each, or with a lookup between them.
+**Still slow.** Results with large or [opaque](../../faults/known/values/opaque-results-take-quadratic-time.sh) parts of their own, with a new view of a table each, or with a lookup between them.
