@@ -49,7 +49,10 @@ final class ReadSizes {
     rested = true;
   }
 
-  /** The most records that the next read may have, which is {@code first} until there were any. So many wait for their lookups together, so a longer read has whole rounds of them. */
+  /**
+   * The most records that the next read may have, which is {@code first} until there were any. So
+   * many wait for their lookups together, so a longer read has whole rounds of them.
+   */
   int limit(int first) {
     if (rested) {
       rested = false;
