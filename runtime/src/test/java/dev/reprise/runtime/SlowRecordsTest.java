@@ -53,7 +53,7 @@ class SlowRecordsTest {
     for (int read = 0; read < 100; read++) {
       int records = sizes.limit(64);
       var _ = sizes.begin(10 * records, () -> 0);
-      nanos += Math.ceilDiv(records, 64) * 300 * MILLI;
+      nanos += Math.ceilDiv(records, 64) * 300L * MILLI;
       sizes.end(records, 300 * MILLI);
       all += records;
     }
