@@ -16,14 +16,23 @@ record ScriptOutline(List<Block> blocks) {
       Pattern.compile("(?m)^(input|operator|output) (\\S+) \\((.*)\\)$");
   private static final Pattern ITEM = Pattern.compile("\n  (?=\\S)");
   private static final Pattern BRANCH = Pattern.compile("\n +and ");
+  private static final Pattern COUNTS_BY_BRANCH =
+      Pattern.compile("aggregate COUNT\\(\\*\\) FILTER \\(\\$f\\d+ = 0\\)");
 
   /**
    * An input, an operator, or one INSERT into an output.
    *
    * @param sides how its rows come about, for each side of a join and each branch of a union
    * @param constants the rows of a VALUES, or else nothing
+   * @param does what an operator does, or else nothing
    */
-  record Block(String kind, String name, String place, List<List<Feed>> sides, String constants) {
+  record Block(
+      String kind,
+      String name,
+      String place,
+      List<List<Feed>> sides,
+      String constants,
+      String does) {
     Stream<Feed> feeds() {
       return sides.stream().flatMap(List::stream);
     }
@@ -69,7 +78,8 @@ record ScriptOutline(List<Block> blocks) {
               title.group(2),
               title.group(3),
               items(body, "takes ").map(ScriptOutline::feeds).toList(),
-              items(body, "reads  values").findAny().orElse("")));
+              items(body, "reads  values").findAny().orElse(""),
+              items(body, "does ").findAny().orElse("")));
     }
     return new ScriptOutline(blocks);
   }
@@ -105,5 +115,22 @@ record ScriptOutline(List<Block> blocks) {
                 .filter(it -> it.source.equals(source.name))
                 .map(it -> new Use(consumer.stem(), it.steps)))
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * The tables whose rows an operator matches with each other. Those of an EXCEPT or an INTERSECT
+   * are the branches of a union, whose rows it counts.
+   */
+  List<List<Feed>> comparedBy(Block operator) {
+    boolean excepts = COUNTS_BY_BRANCH.matcher(operator.does).lookingAt();
+    boolean intersects =
+        operator.does.startsWith("aggregate COUNT(*) group by")
+            && operator
+                .feeds()
+                .allMatch(
+                    it -> stage(it.source) instanceof Block from && from.work().equals("group"));
+    List<List<Feed>> sides =
+        excepts || intersects ? operator.feeds().map(List::of).toList() : operator.sides;
+    return sides.size() < 2 ? List.of() : sides;
   }
 }

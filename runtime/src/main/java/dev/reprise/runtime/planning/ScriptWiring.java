@@ -134,17 +134,21 @@ record ScriptWiring(
             staying.name());
   }
 
-  /** A join needs all rows of a table that has ended, and a lookup those of any table. */
+  /**
+   * A join, an EXCEPT or an INTERSECT needs all rows of a table that has ended, and a lookup those
+   * of any table.
+   */
   private @Nullable String missingRows(Block join) {
     Block old = was.stage(join.name());
-    if (join.sides().size() < 2 || kept.contains(join.name())) {
+    if (kept.contains(join.name())) {
       return null;
     }
-    for (int i = 0; i < 2; i++) {
-      List<Feed> side = join.sides().get(i);
+    List<List<Feed>> sides = is.comparedBy(join);
+    for (int i = 0; i < sides.size(); i++) {
+      List<Feed> side = sides.get(i);
       boolean whole = i == 1 && join.work().equals("lookup");
       if ((old == null
-              || !old.sides().contains(side)
+              || !was.comparedBy(old).contains(side)
               || side.stream().anyMatch(it -> getsOtherRows(it.source())))
           && side.stream().allMatch(it -> isSpent(it, whole))) {
         return ("%1$s needs rows that %2$s has already given, and will not give again. Have it read"

@@ -335,4 +335,17 @@ class ScriptUpgradeTest {
   private static TestPipeline running(String query) {
     return TestPipeline.of(SqlScript.of(BIDS + query)).sendLines("bid", BID).run();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EXCEPT", "INTERSECT"})
+  void aNewComparisonOfSetsNeedsRowsThatHaveNotBeenRead(String operation) {
+    String old = "SELECT id FROM bid JOIN (VALUES (1), (2)) AS v (id) ON id = item;";
+    String query = "SELECT bidder FROM bid " + operation + " SELECT * FROM (VALUES %s) AS v (id);";
+    try (var test = running(old)) {
+      SqlScript next = SqlScript.of(BIDS + old + query.formatted("(1), (2)"));
+      assertThatThrownBy(() -> test.upgrade(next)).hasMessageContaining("has already given");
+      String anew = BIDS + old + query.formatted("(2), (1)");
+      test.upgrade(SqlScript.of(anew)).sendLines("bid", BID).run().upgrade(SqlScript.of(anew));
+    }
+  }
 }
