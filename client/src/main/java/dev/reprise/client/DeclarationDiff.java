@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.UrlParts;
 import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
@@ -113,14 +114,15 @@ public final class DeclarationDiff {
   private void compareSettings(History history, Declaration wanted) {
     Version version = history.version();
     Submission running = version.submission();
-    ScriptUrls.fittedTo(running.file(), wanted.inputs())
+    var shapes = TableShapes.of(running.file(), running);
+    GivenUrls urls = Urls.given(shapes.inputs(wanted.inputs()), shapes.outputs(wanted.outputs()));
+    urls.inputs()
         .forEach((name, url) -> {
           if (!hasInput(history, name, url)) {
             compare("input " + name, running.inputs().get(name), url);
           }
         });
-    wanted
-        .outputs()
+    urls.outputs()
         .forEach((name, url) -> compare("output " + name, running.outputs().get(name), url));
     wanted.parameters().forEach((key, value) -> compareParameter(key, running, value));
     wanted.unsetIn(running).forEach(key -> compareParameter(key, running, null));

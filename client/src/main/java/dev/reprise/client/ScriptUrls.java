@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.UrlParts;
+import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
@@ -28,10 +29,6 @@ public final class ScriptUrls {
           "place",
           "snapshot",
           "start");
-
-  /** The compiled code relies on these, wherever its input is. */
-  private static final Set<String> NEEDED_BY_THE_CODE =
-      Set.of("partitions", "place", "serial", "text");
 
   /** These follow from a table's columns and format, so only its script can have changed them. */
   private static final Set<String> ONLY_FROM_A_SCRIPT =
@@ -78,33 +75,6 @@ public final class ScriptUrls {
       }
     });
     return fit;
-  }
-
-  /**
-   * Inputs that a command gives, with the options that a script's code needs and they don't
-   * mention.
-   */
-  public static Map<String, String> fittedTo(@Nullable CodeFile script, Map<String, String> given) {
-    GivenUrls says = script == null ? null : script.urls();
-    return says == null ? given : fittedTo(says.inputs(), given);
-  }
-
-  /** The same, for a script that gives its inputs these URLs. */
-  public static Map<String, String> fittedTo(Map<String, String> says, Map<String, String> given) {
-    Map<String, String> fitted = new TreeMap<>(given);
-    fitted.replaceAll((name, url) -> {
-      String own = says.get(name);
-      if (own == null || !connectorOf(own).equals(connectorOf(url))) {
-        return url;
-      }
-      var parts = UrlParts.of(url);
-      UrlParts.of(own)
-          .only(NEEDED_BY_THE_CODE::contains)
-          .options()
-          .forEach(parts.options()::putIfAbsent);
-      return parts.toString();
-    });
-    return fitted;
   }
 
   /**
@@ -195,8 +165,10 @@ public final class ScriptUrls {
     return (connectorOf(url).equals(connectorOf(inUse)) ? has.edited(last, says) : has).toString();
   }
 
-  private static String connectorOf(String url) {
-    return Connectors.isFolder(url) ? "" : url.substring(0, url.indexOf(':'));
+  static String connectorOf(String url) {
+    return Connectors.isFolder(RollingOptions.folderIn(url))
+        ? ""
+        : url.substring(0, url.indexOf(':'));
   }
 
   /**

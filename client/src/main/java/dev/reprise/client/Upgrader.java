@@ -572,22 +572,17 @@ final class Upgrader {
             ? null
             : UpgradeCheck.refusal(
                 start.version(), start.snapshots(), submission, plan, dropped(start));
-    if (refusal != null) {
-      throw new IllegalArgumentException(whyUnedited() + refusal);
+    if (start != null && refusal != null) {
+      var replanning = new Replanning(current.submission(), change.script());
+      Version was = start.version();
+      // Otherwise the command's own URLs or parameters are to blame.
+      boolean replanned =
+          replanning.isOnlyCompiledAnew()
+              && UpgradeCheck.refusal(
+                      was, start.snapshots(), was.submission(), plan, dropped(start))
+                  != null;
+      throw new IllegalArgumentException(replanned ? replanning.ofOtherOperators() : refusal);
     }
-  }
-
-  /** What a refusal must begin with if the user has changed nothing. */
-  private String whyUnedited() {
-    CodeFile was = current.submission().file();
-    CodeFile is = change.script();
-    return was != null
-            && is != null
-            && was.dueToBeCompiled()
-            && was.sourceDigest().equals(is.sourceDigest())
-        ? "this release plans the script in another way, as its changelog says. If the output needs"
-            + " the old state, submit the script as a new pipeline, with empty outputs.\n"
-        : "";
   }
 
   /** Whether an upgrade that has yet to commit was allowed to start from this same state. */
@@ -620,8 +615,15 @@ final class Upgrader {
         || (isGranted(start) && UpgradeCheck.isSameCode(current.submission(), submission))) {
       return;
     }
-    CapturedMeanings.check(
-        store, history, start, jar, submission.parameters(), plan, change.kept(), repair != null);
+    try {
+      CapturedMeanings.check(
+          store, history, start, jar, submission.parameters(), plan, change.kept(), repair != null);
+    } catch (IllegalArgumentException e) {
+      var replanning = new Replanning(current.submission(), change.script());
+      throw replanning.isOnlyCompiledAnew()
+          ? new IllegalArgumentException(replanning.explain(String.valueOf(e.getMessage())), e)
+          : e;
+    }
   }
 
   private Job job(Path jar, Map<String, String> parameters, Plan shape, Version start) {
@@ -644,16 +646,16 @@ final class Upgrader {
         was.capture().size() == current.plan().operators().size()
             ? Job.EVERY_OPERATOR
             : was.capture().stream().filter(operators::contains).toList();
+    CodeFile fix = repair == null ? null : repair.state().file();
+    var shapes =
+        TableShapes.of(
+            fix != null ? fix : change.jar() == null ? was.file() : change.script(), was);
     return new Job(
         name,
         jar,
         parameters,
-        bind(
-            inputs,
-            operators,
-            ScriptUrls.fittedTo(
-                change.jar() == null ? was.file() : change.script(), change.inputs())),
-        bind(places, List.copyOf(outputs), change.outputs()),
+        bind(inputs, operators, shapes.inputs(change.inputs())),
+        bind(places, List.copyOf(outputs), shapes.outputs(change.outputs())),
         change.parallelism() != 0 ? change.parallelism() : current.width(),
         Objects.requireNonNullElse(change.epoch(), Duration.ofMillis(was.epochMillis())),
         change.capture().apply(captured),

@@ -95,12 +95,39 @@ class ScriptUrlsTest {
         .isEqualTo(GivenUrls.NONE);
   }
 
-  @Test
-  void anInputThatACommandGivesKeepsWhatTheCodeNeeds() {
-    CodeFile script = script("any", "/in?follow=true&serial=true&partitions=headers");
-    assertThat(ScriptUrls.fittedTo(script, Map.of("t", "/copy?rate=1")))
-        .containsEntry("t", "/copy?rate=1&serial=true&partitions=headers");
-    assertThat(ScriptUrls.fittedTo(script, Map.of("t", "q://h/t"))).containsEntry("t", "q://h/t");
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          # The last script, the pipeline, the new script, the command, and the result.
+          , /in, /in?follow=true&serial=true&partitions=headers, /in?rate=1, /in?rate=1&serial=true&partitions=headers
+          , /in, /in?format=parquet, /copy, /copy?format=parquet
+          , /in, /in?idle=never&serial=true&after=u, q://h/t, q://h/t?idle=never&after=u
+          , /in, q://h/t?idle=never&place=header&group=g, q://i/t?idle=1s, q://i/t?idle=1s&place=header
+          /in?idle=1s, /in?idle=5s, /in?idle=1s, /in?rate=1, /in?rate=1&idle=1s
+          , /copy, /in?idle=never, /copy, /copy
+          /in?idle=never, /copy, /in?idle=1s, /copy, /copy?idle=1s
+          """)
+  void anInputThatACommandGivesIsStillItsScriptsTable(
+      @Nullable String said, String has, String says, String given, String result) {
+    assertThat(TableShapes.of(script("new", says), running(said, has)).inputs(Map.of("t", given)))
+        .containsEntry("t", result);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          , /o, rolling:///o?format=parquet&partition-by=d&roll=1s, /new, /new?format=parquet&partition-by=d
+          , /o, rolling:///o?format=parquet, q://h/t, q://h/t
+          , /old, rolling:///o?format=parquet, /old, /old
+          rolling:///o?format=parquet, /old, rolling:///o?format=parquet, /old, /old
+          /o, /old, rolling:///o?format=parquet, /old, /old?format=parquet
+          """)
+  void anOutputThatACommandGivesHasItsScriptsFormUnlessItBeganWithout(
+      @Nullable String said, String has, String says, String given, String result) {
+    assertThat(TableShapes.of(script("new", says), running(said, has)).outputs(Map.of("t", given)))
+        .containsEntry("t", result);
   }
 
   @Test

@@ -5,7 +5,7 @@ import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.CodeFiles;
-import dev.reprise.client.ScriptUrls;
+import dev.reprise.client.TableShapes;
 import dev.reprise.client.Urls;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.history.Trial;
@@ -106,10 +106,12 @@ final class SubjectOptions {
 
   GivenUrls urls(History history) throws IOException {
     GivenUrls own = scriptsUrls(history);
+    Submission running = history.version().submission();
+    PipelineFile file = compiled();
+    var shapes = TableShapes.of(file == null ? running.file() : file.script(), running);
     return Urls.given(
-        PipelineFile.overridden(
-            own.inputs(), ScriptUrls.fittedTo(own.inputs(), Pairs.of("--in", inputs))),
-        PipelineFile.overridden(own.outputs(), Pairs.of("--out", outputs)));
+        PipelineFile.overridden(own.inputs(), shapes.inputs(Pairs.of("--in", inputs))),
+        PipelineFile.overridden(own.outputs(), shapes.outputs(Pairs.of("--out", outputs))));
   }
 
   /** The very script that the pipeline runs keeps the other places that it was started with. */

@@ -13,6 +13,7 @@ import dev.reprise.client.DeclarationDiff;
 import dev.reprise.client.DeclarationDiff.Remedy;
 import dev.reprise.client.Job;
 import dev.reprise.client.ScriptUrls;
+import dev.reprise.client.TableShapes;
 import dev.reprise.client.Upgrade;
 import dev.reprise.client.Urls;
 import dev.reprise.history.EpochRange;
@@ -120,6 +121,7 @@ final class Applier {
     try {
       Submission running = new Manifest(store, name).read().version().submission();
       PipelineFile code = compile(wanted.code()).after(running, false);
+      var shapes = TableShapes.of(code.script(), running);
       var subject =
           new Trial.Subject(
               code.jar(),
@@ -128,8 +130,8 @@ final class Applier {
               code.script() == null
                   ? GivenUrls.NONE
                   : Urls.given(
-                      code.inputsWith(wanted.inputs()),
-                      PipelineFile.overridden(code.outputs(), wanted.outputs())));
+                      PipelineFile.overridden(code.inputs(), shapes.inputs(wanted.inputs())),
+                      PipelineFile.overridden(code.outputs(), shapes.outputs(wanted.outputs()))));
       Trial trial =
           Trial.run(
               store,
@@ -257,7 +259,7 @@ final class Applier {
             code.jar(),
             wanted.parameters(),
             code.inputsWith(wanted.inputs()),
-            PipelineFile.overridden(code.outputs(), wanted.outputs()),
+            code.outputsWith(wanted.outputs()),
             wanted.parallelism() != 0 ? wanted.parallelism() : code.parallelism(),
             requireNonNullElse(wanted.epoch(), requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
             wanted.capture(),

@@ -144,7 +144,7 @@ public final class SubmitCommand implements Callable<Integer> {
             code.jar(),
             Pairs.of("--set", parameters),
             code.inputsWith(Pairs.of("--in", inputs)),
-            PipelineFile.overridden(code.outputs(), Pairs.of("--out", outputs)),
+            code.outputsWith(Pairs.of("--out", outputs)),
             parallelism.tasks() != 0 ? parallelism.tasks() : code.parallelism(),
             requireNonNullElse(
                 EpochTime.beside(freshness, epoch),

@@ -2,6 +2,7 @@ package dev.reprise.cli.sql;
 
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.ScriptUrls;
+import dev.reprise.client.TableShapes;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.Submission;
@@ -60,9 +61,18 @@ public record PipelineFile(
         script);
   }
 
-  /** Its inputs, with those that a command gives in their place. */
+  /** Its inputs in a new pipeline, with those that a command gives in their place. */
   public Map<String, String> inputsWith(Map<String, String> given) {
-    return overridden(inputs, ScriptUrls.fittedTo(inputs, given));
+    return overridden(inputs, shapes().inputs(given));
+  }
+
+  /** The same for its outputs. */
+  public Map<String, String> outputsWith(Map<String, String> given) {
+    return overridden(outputs, shapes().outputs(given));
+  }
+
+  private TableShapes shapes() {
+    return new TableShapes(new GivenUrls(inputs, outputs), null);
   }
 
   /** A script's URLs, with those from the command line in their place. */
