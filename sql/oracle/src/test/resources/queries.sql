@@ -314,6 +314,10 @@ SELECT id, id IN (1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144, 233, 377, 610, 987, 15
 CREATE FUNCTION up_to AS 'dev.reprise.sql.oracle.FlinkFunctions$UpTo';
 SELECT id, i FROM c LEFT JOIN LATERAL TABLE(up_to(k)) AS a (i) ON TRUE
 
+-- hinted-parameter
+CREATE FUNCTION spelt AS 'dev.reprise.sql.oracle.FlinkFunctions$Spelt';
+SELECT id, spelt(n), spelt(CAST(n AS DECIMAL(12, 1))) FROM c
+
 -- plain-aggregate-function
 CREATE FUNCTION squares AS 'dev.reprise.sql.oracle.FlinkFunctions$Squares';
 SELECT k, squares(n), squares(id) FILTER (WHERE n > 3) FROM c GROUP BY k

@@ -20,13 +20,22 @@ public enum InputCompression {
   /** What no file of text starts with. */
   private static final Map<String, String> SIGNATURES =
       Map.of(
-          "\037\213\010", "compressed with gzip: end its name in .gz",
-          "(\265/\375", "compressed with zstd: end its name in .zst",
-          "BZh91AY&SY", "compressed with bzip2: end its name in .bz2",
-          "\3757zXZ", "compressed with xz: expand it, or use gzip, zstd or bzip2",
-          "PK\003\004", "a zip archive or a spreadsheet: unpack it, or save it as text",
-          "PAR1\025", "Parquet: end its name in .parquet, or add format=parquet to the input's URL",
-          "Obj\001", "an Avro container: read it with Format.avro()");
+          "\037\213\010",
+          "compressed with gzip: end its name in .gz",
+          "(\265/\375",
+          "compressed with zstd: end its name in .zst",
+          "BZh91AY&SY",
+          "compressed with bzip2: end its name in .bz2",
+          "\3757zXZ",
+          "compressed with xz: expand it, or use gzip, zstd or bzip2",
+          "x\234",
+          "compressed with deflate: expand it, or use gzip, zstd or bzip2",
+          "PK\003\004",
+          "a zip archive or a spreadsheet: unpack it, or save it as text",
+          "PAR1\025",
+          "Parquet: end its name in .parquet, or add format=parquet to the input's URL",
+          "Obj\001",
+          "an Avro container: read it with Format.avro()");
 
   /** Null for a file that is not compressed. */
   public static @Nullable InputCompression ofName(String file) {

@@ -45,6 +45,7 @@ import org.slf4j.LoggerFactory;
  * .} or {@code _}.
  */
 public final class FolderSource implements Source {
+  static final String PUT_IT_BACK = "put it back";
   private static final Logger LOG = LoggerFactory.getLogger(FolderSource.class);
   private static final int MAX_FILES = 10_000;
   private static final int LOOKAHEAD_BYTES = 32 << 20;
@@ -311,8 +312,12 @@ public final class FolderSource implements Source {
 
   /** Returns only if the operator has given up the rest of that file. */
   void goOnWithout(String name, String how) throws IOException {
+    goOnWithout(name, how, PUT_IT_BACK);
+  }
+
+  void goOnWithout(String name, String how, String remedy) throws IOException {
     if (!lost.contains(name)) {
-      throw missing(name, how);
+      throw missing(List.of(name), how, remedy);
     }
     LOG.warn("Going on, though {} in {} {}", name, folder.url(), how);
   }
@@ -323,10 +328,18 @@ public final class FolderSource implements Source {
 
   /** Speaks of the first, and offers to give up all. */
   IOException missing(List<String> names, String how) {
+    return missing(names, how, PUT_IT_BACK);
+  }
+
+  private IOException missing(List<String> names, String how, String remedy) {
     return new IOException(
-        "%s in %s %s: put it back. To go on without those records, add %s"
+        "%s in %s %s: %s. To go on without those records, add %s"
             .formatted(
-                names.getFirst(), folder.url(), how, lostOption(names.toArray(String[]::new))));
+                names.getFirst(),
+                folder.url(),
+                how,
+                remedy,
+                lostOption(names.toArray(String[]::new))));
   }
 
   static String lostOption(String... names) {

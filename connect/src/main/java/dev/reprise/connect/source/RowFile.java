@@ -80,7 +80,10 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
     } catch (NoSuchFileException _) {
       source.goOnWithout(name, "was deleted before all of it had been read");
     } catch (RuntimeException e) {
-      source.goOnWithout(name, "can't be read after row %d (%s)".formatted(rows, e.getMessage()));
+      source.goOnWithout(
+          name,
+          "can't be read after row %d (%s)".formatted(rows, e.getMessage()),
+          rows == 0 ? "write it anew" : FolderSource.PUT_IT_BACK);
     }
     reader = null;
     source.ended(name);

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.DeflaterOutputStream;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -102,6 +103,14 @@ class FolderSourceTest {
     Files.write(file, Arrays.copyOf(whole, whole.length - 100));
     assertThatThrownBy(() -> readAll(null, 1000))
         .hasMessageContaining("can't read " + file.getFileName());
+  }
+
+  @Test
+  void aDeflatedFileIsNamedAsOne() throws IOException {
+    try (var out = new DeflaterOutputStream(Files.newOutputStream(dir.resolve("a.deflate")))) {
+      out.write(new byte[] {'{', '}', '\n'});
+    }
+    assertThatThrownBy(() -> readAll(null, 1)).hasMessageContaining("is compressed with deflate");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -85,6 +86,10 @@ public final class SearchTerms {
 
   /** Texts that a line has if a field of it has this value, however that is spelt. */
   private static Stream<String> piecesOf(String typed) {
+    Optional<String> ofTime = SpeltTimes.steadyPart(typed);
+    if (ofTime.isPresent()) {
+      return ofTime.stream();
+    }
     JsonNode value = Trees.of(typed);
     if (value.isNumber()) {
       return Stream.of(steadyDigits(value.decimalValue())).filter(typed::contains);
@@ -153,6 +158,7 @@ public final class SearchTerms {
 
   private static boolean has(JsonNode value, String typed) {
     return typed.equals(value.textValue())
+        || (value.isTextual() && SpeltTimes.areEqual(typed, value.textValue()))
         || value.equals(BY_VALUE, Trees.of(typed))
         || (value.isArray() && value.valueStream().anyMatch(it -> has(it, typed)));
   }

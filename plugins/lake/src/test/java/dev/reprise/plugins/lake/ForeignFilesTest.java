@@ -1,6 +1,7 @@
 package dev.reprise.plugins.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.connect.FileFormat;
 import dev.reprise.plugins.lake.parquet.ParquetFormat;
@@ -77,5 +78,11 @@ class ForeignFilesTest {
       }
     }
     return rows;
+  }
+
+  @Test
+  void namesACompressionThatItCannotRead() throws Exception {
+    write("SELECT 1 AS id", ", COMPRESSION brotli");
+    assertThatThrownBy(() -> read(_ -> true, 0)).hasMessageContainingAll("BROTLI", "zstd");
   }
 }

@@ -98,10 +98,24 @@ final class PostgresFinder implements RowFinder {
 
   /** An expression whose JSON is that of the wanted type. A time with no zone counts as UTC. */
   private static String select(Column column, RowSchema.Type wanted) {
-    String name = column.quoted();
+    if (wanted.name() != RowSchema.TypeName.LIST || !column.category().equals("A")) {
+      return select(column.quoted(), column.typeName(), wanted);
+    }
+    RowSchema.Type inside = wanted.parts().getFirst().type();
+    // An array's type is named for its elements', after an underscore.
+    String element = select("e", column.typeName().substring(1), inside);
+    return element.equals("e") || inside.name() == RowSchema.TypeName.STRING
+        ? column.quoted()
+        : ("CASE WHEN array_ndims(%1$s) = 1 THEN to_json(ARRAY(SELECT %2$s FROM unnest(%1$s)"
+                + " WITH ORDINALITY AS elements (e, n) ORDER BY n)) ELSE to_json(%1$s) END")
+            .formatted(column.quoted(), element);
+  }
+
+  private static String select(String name, String typeName, RowSchema.Type wanted) {
     return switch (wanted.name()) {
       // The cast of an inet adds a mask that the type's own text lacks.
-      case STRING -> column.typeName().equals("inet") ? "abbrev(" + name + ")" : name + "::text";
+      case STRING -> typeName.equals("inet") ? "abbrev(" + name + ")" : name + "::text";
+      case DECIMAL, FLOAT, DOUBLE -> typeName.equals("money") ? name + "::numeric" : name;
       case BYTES -> "translate(encode(%s::bytea, 'base64'), E'\\n', '')".formatted(name);
       case TIMESTAMP -> name + "::timestamp";
       case INSTANT -> name + "::timestamptz";

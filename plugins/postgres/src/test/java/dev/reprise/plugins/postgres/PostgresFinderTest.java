@@ -40,10 +40,14 @@ class PostgresFinderTest {
     server.sql("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT %s AS k".formatted(value));
     var schema =
         new RowSchema(List.of(new RowSchema.Field("k", RowSchema.Type.of(type), true)), List.of());
+    return finder(schema, schema);
+  }
+
+  private static RowFinder finder(RowSchema question, RowSchema answer) throws IOException {
     var address =
         new Address(
             "127.0.0.1:" + server.port() + "/postgres/t", Map.of("user", "postgres"), "p", "t");
-    return new PostgresConnector().finder(address, schema, schema);
+    return new PostgresConnector().finder(address, question, answer);
   }
 
   @Test
@@ -113,5 +117,34 @@ class PostgresFinderTest {
         assertThat(finder.find(List.of(key))).containsExactly("{\"k\":\"" + key + "\"}");
       }
     }
+  }
+  }
+
+  @Test
+  void moneyIsANumberAndAnArraysElementsAreSpeltAsSingleValuesAre() throws IOException {
+    server.sql(
+        """
+        DROP TABLE IF EXISTS t;
+        CREATE TABLE t AS SELECT 1 AS k, 1234.5::money AS m, ARRAY['ab'::bytea, NULL] AS b,
+          NULL::bytea[] AS n, ARRAY['2027-01-31 03:00Z'::timestamptz] AS s
+        """);
+    var key = new RowSchema.Field("k", RowSchema.Type.of(TypeName.INT), true);
+    var answer =
+        List.of(
+            new RowSchema.Field("m", RowSchema.Type.of(TypeName.DOUBLE), true),
+            listOf("b", TypeName.BYTES),
+            listOf("n", TypeName.BYTES),
+            listOf("s", TypeName.TIMESTAMP));
+    try (RowFinder finder =
+        finder(new RowSchema(List.of(key), List.of()), new RowSchema(answer, List.of()))) {
+      assertThat(finder.find(List.of(1)))
+          .containsExactly(
+              "{\"m\":1234.50,\"b\":[\"YWI=\",null],\"n\":null,\"s\":[\"2027-01-31T03:00:00\"]}");
+    }
+  }
+
+  private static RowSchema.Field listOf(String name, TypeName element) {
+    var part = new RowSchema.Field("element", RowSchema.Type.of(element), true);
+    return new RowSchema.Field(name, new RowSchema.Type(TypeName.LIST, 0, 0, List.of(part)), true);
   }
 }

@@ -1,6 +1,9 @@
 package dev.reprise.sql.oracle;
 
+import java.math.BigDecimal;
+import org.apache.flink.table.annotation.DataTypeHint;
 import org.apache.flink.table.functions.AggregateFunction;
+import org.apache.flink.table.functions.ScalarFunction;
 import org.apache.flink.table.functions.TableFunction;
 
 /** Functions that were written for Flink, which both engines run. */
@@ -39,6 +42,13 @@ public final class FlinkFunctions {
     @Override
     public Long getValue(Sum sum) {
       return sum.total;
+    }
+  }
+
+  /** Shows how many digits its argument has. */
+  public static final class Spelt extends ScalarFunction {
+    public String eval(@DataTypeHint("DECIMAL(30, 4)") BigDecimal number) {
+      return String.valueOf(number);
     }
   }
 }

@@ -8,8 +8,10 @@ import java.util.function.Predicate;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.hadoop.BadConfigurationException;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.InputFile;
 import org.apache.parquet.io.MessageColumnIO;
@@ -67,7 +69,7 @@ final class ParquetRowReader extends RecordMaterializer<List<@Nullable Object>>
   public @Nullable List<@Nullable Object> next() throws IOException {
     while (group == null || leftInGroup == 0) {
       group = null;
-      PageReadStore pages = file.readNextRowGroup();
+      PageReadStore pages = nextGroup();
       if (pages == null) {
         return null;
       }
@@ -77,6 +79,21 @@ final class ParquetRowReader extends RecordMaterializer<List<@Nullable Object>>
     leftInGroup--;
     var _ = group.read(); // It returns null if no column was chosen.
     return getCurrentRecord();
+  }
+
+  private @Nullable PageReadStore nextGroup() throws IOException {
+    try {
+      return file.readNextRowGroup();
+    } catch (BadConfigurationException e) {
+      var codecs =
+          file.getRowGroups().stream()
+              .flatMap(it -> it.getColumns().stream())
+              .map(ColumnChunkMetaData::getCodec)
+              .distinct()
+              .toList();
+      throw new IllegalArgumentException(
+          "it is compressed with %s, and not with snappy, zstd, gzip or lz4".formatted(codecs), e);
+    }
   }
 
   @Override

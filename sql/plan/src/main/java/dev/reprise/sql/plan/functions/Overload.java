@@ -106,7 +106,7 @@ public record Overload(String name, List<String> parameters, String result, Meth
               .map(i -> cost(inside.get(i), SqlTypes.parts(argument).get(i), variables))
               .sum()
           : UNFIT;
-    } else if (parameter.equals(kind(argument))) {
+    } else if (parameter.replaceFirst("\\(.*", "").equals(kind(argument))) {
       return 0;
     } else if (parameter.equals("SYMBOL")) {
       return UNFIT;

@@ -4,13 +4,16 @@ import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.lang.annotation.Annotation;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Parameter;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlOperator;
@@ -36,6 +39,8 @@ final class UserFunctions {
 
   private static final Map<String, String> RESULT_PRECISIONS =
       Map.of("DECIMAL", "(38, 18)", "TIMESTAMP", "(6)", "TIMESTAMP_LTZ", "(6)");
+
+  private static final String TYPE_HINT = "org.apache.flink.table.annotation.DataTypeHint";
 
   private final String name;
   private final Class<?> type;
@@ -87,13 +92,34 @@ final class UserFunctions {
   private Overload overload(Method method, int skipped, String result) {
     return new Overload(
         name,
-        Stream.of(method.getParameters())
-            .skip(skipped)
-            .map(it ->
-                sqlType(it.isVarArgs() ? it.getType().componentType() : it.getParameterizedType()))
-            .toList(),
+        Stream.of(method.getParameters()).skip(skipped).map(this::typeOf).toList(),
         result,
         method);
+  }
+
+  /** With the digits that any of Flink's hints gives it. */
+  private String typeOf(Parameter parameter) {
+    String plain =
+        sqlType(
+            parameter.isVarArgs()
+                ? parameter.getType().componentType()
+                : parameter.getParameterizedType());
+    return Stream.of(parameter.getAnnotations())
+        .filter(it ->
+            RESULT_PRECISIONS.containsKey(plain) && it.annotationType().getName().equals(TYPE_HINT))
+        .map(UserFunctions::hinted)
+        .filter(it -> it.matches(plain + "\\(\\d+(,\\d+)?\\)"))
+        .findAny()
+        .orElse(plain);
+  }
+
+  private static String hinted(Annotation hint) {
+    try {
+      String type = (String) hint.annotationType().getMethod("value").invoke(hint);
+      return type.toUpperCase(Locale.ROOT).replace("NOT NULL", "").replace(" ", "");
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** A subclass of Flink's TableFunction gives an array of what it collects. */

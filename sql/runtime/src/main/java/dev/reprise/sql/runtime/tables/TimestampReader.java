@@ -2,7 +2,9 @@ package dev.reprise.sql.runtime.tables;
 
 import dev.reprise.sql.runtime.functions.Micros;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
@@ -21,7 +23,7 @@ public final class TimestampReader {
    * Reads such as {@code 2027-01-31 03:00:00.25}.
    *
    * @param beforeTime a space or a T, though it takes either
-   * @param ending a Z, or nothing
+   * @param ending a Z, for which it also takes an offset, or nothing
    */
   public TimestampReader(char beforeTime, String ending) {
     this.beforeTime = beforeTime;
@@ -34,7 +36,7 @@ public final class TimestampReader {
                 .append(DateTimeFormatter.ISO_LOCAL_DATE)
                 .appendLiteral(beforeTime)
                 .append(DateTimeFormatter.ISO_LOCAL_TIME)
-                .appendLiteral(ending)
+                .appendPattern(ending.isEmpty() ? "" : "XXXXX")
                 .toFormatter(Locale.ROOT);
   }
 
@@ -85,9 +87,11 @@ public final class TimestampReader {
 
   private long readAny(String text) {
     try {
+      String spelt = text.trim().replace(' ', beforeTime).replace('T', beforeTime);
       return Micros.of(
-          LocalDateTime.parse(
-              text.trim().replace(' ', beforeTime).replace('T', beforeTime), general));
+          ending.isEmpty()
+              ? LocalDateTime.parse(spelt, general)
+              : LocalDateTime.ofInstant(general.parse(spelt, Instant::from), ZoneOffset.UTC));
     } catch (DateTimeException _) {
       throw new IllegalArgumentException(
           "'"

@@ -36,4 +36,10 @@ class TimestampReaderTest {
       return null;
     }
   }
+
+  @Test
+  void anInstantMayHaveAnyOffset() {
+    var reader = new TimestampReader(' ', "Z");
+    assertThat(reader.read("1970-01-01T02:00:00.5+02:00")).isEqualTo(500_000);
+  }
 }
