@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the third landing's SQL, as a lead of `in-option-drops-what-the-table-needs.sh`.
 
-**How it showed.** The first fix kept only the four options that the compiled code needs. `--out t=/copy` still wrote a Parquet table as lines of JSON, and a partitioned one with no folders. `--in` still gave a table an idle timeout of a minute, and lost `scan.after`.
+**How it showed.** The first fix kept only the four options that the compiled code needs. `--out t=/copy` still wrote a Parquet table as lines of JSON, and a partitioned one with no folders. `--in` still gave a table an idle timeout of a minute, and lost `scan.after`. A folder in place of a topic of keyed changes was read out of order.
 
 **Cause.** The command's URL replaced the whole of the script's.
 

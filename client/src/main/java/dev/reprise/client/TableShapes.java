@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.connect.Connectors;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.connect.UrlParts;
@@ -36,7 +37,24 @@ public record TableShapes(GivenUrls says, @Nullable Submission running) {
   }
 
   public Map<String, String> inputs(Map<String, String> given) {
-    return completed(given, true);
+    Map<String, String> all = completed(given, true);
+    // A script that names a topic does not say how a folder in its place is read.
+    all.replaceAll((name, url) -> says.inputs().containsKey(name)
+                && !Connectors.isFolder(says.inputs().get(name)) && isReadInOrder(name) ? inOrder(url) : url);
+    return all; }
+
+  private boolean isReadInOrder(String name) {
+    return running != null
+        && "true".equals(UrlParts.of(running.inputs().getOrDefault(name, "")).options().get("serial"));
+  }
+
+  /** Has a folder's files read one after another. Other inputs keep a key's order anyway. */
+  public static String inOrder(String url) {
+    var parts = UrlParts.of(url);
+    if (Connectors.isFolder(url)) {
+      parts.options().putIfAbsent("serial", "true");
+    }
+    return parts.toString();
   }
 
   public Map<String, String> outputs(Map<String, String> given) {

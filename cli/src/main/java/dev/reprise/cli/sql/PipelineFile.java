@@ -1,5 +1,6 @@
 package dev.reprise.cli.sql;
 
+import java.util.Set;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.ScriptUrls;
 import dev.reprise.client.TableShapes;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputs the URLs that a script gives its tables
  * @param outputs likewise
+ * @param keyedChanges the inputs in which each key's changes must stay in order
  * @param parallelism zero unless a script sets it
  * @param epoch null unless a script sets it
  * @param script null for a jar
@@ -25,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record PipelineFile(
     Path jar,
     Map<String, String> inputs,
-    Map<String, String> outputs,
-    int parallelism,
+    Map<String, String> outputs, Set<String> keyedChanges, int parallelism,
     @Nullable Duration epoch,
     @Nullable CodeFile script) {
   public static boolean isScript(Path file) {
@@ -36,7 +37,7 @@ public record PipelineFile(
   public static PipelineFile of(Path file) throws IOException {
     return isScript(file)
         ? ScriptJars.compile(file)
-        : new PipelineFile(file, Map.of(), Map.of(), 0, null, null);
+        : new PipelineFile(file, Map.of(), Map.of(), Set.of(), 0, null, null);
   }
 
   /** Describes a jar or a script without compiling it. */
@@ -55,15 +56,16 @@ public record PipelineFile(
     return new PipelineFile(
         jar,
         overridden(inputs, urls.inputs()),
-        overridden(outputs, urls.outputs()),
-        parallelism,
+        overridden(outputs, urls.outputs()), keyedChanges, parallelism,
         epoch,
         script);
   }
 
   /** Its inputs in a new pipeline, with those that a command gives in their place. */
   public Map<String, String> inputsWith(Map<String, String> given) {
-    return overridden(inputs, shapes().inputs(given));
+    Map<String, String> completed = shapes().inputs(given);
+ completed.replaceAll((name, url) -> keyedChanges.contains(name) ? TableShapes.inOrder(url) : url);
+ return overridden(inputs, completed);
   }
 
   /** The same for its outputs. */

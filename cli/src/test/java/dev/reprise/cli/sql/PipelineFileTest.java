@@ -1,5 +1,6 @@
 package dev.reprise.cli.sql;
 
+import dev.reprise.client.TableShapes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.internal.Scripted;
@@ -89,5 +90,22 @@ class PipelineFileTest {
     }
     Path script = Files.writeString(dir.resolve("job.sql"), "ADD JAR '" + jar + "'; SELECT 1");
     return PipelineFile.digestOf(script);
+  }
+
+  @Test
+  void aTopicOfChangesStaysInOrderIfAFolderStandsInForIt() throws IOException {
+    String text =
+        """
+        CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED) WITH ('connector' = 'kafka', 'topic' = 't',
+          'properties.bootstrap.servers' = 'h', 'properties.group.id' = 'g', 'format' = 'debezium-json');
+        CREATE TABLE o (id INT) WITH ('connector' = 'blackhole');
+        INSERT INTO o SELECT id FROM t;
+        """;
+    var file = PipelineFile.of(Files.writeString(dir.resolve("t.sql"), text));
+    Map<String, String> given = Map.of("t", "/dump");
+    Map<String, String> inputs = file.inputsWith(given);
+    assertThat(inputs).containsEntry("t", "/dump?idle=never&serial=true");
+    var running = new Submission("p", Checked.describe("code"), Map.of(), inputs, Map.of(), 1, List.of());
+    assertThat(TableShapes.of(file.script(), running).inputs(given)).isEqualTo(inputs);
   }
 }

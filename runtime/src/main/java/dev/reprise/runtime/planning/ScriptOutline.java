@@ -127,8 +127,7 @@ record ScriptOutline(List<Block> blocks) {
         operator.does.startsWith("aggregate COUNT(*) group by")
             && operator
                 .feeds()
-                .allMatch(
-                    it -> stage(it.source) instanceof Block from && from.work().equals("group"));
+                .map(it -> stage(it.source)).allMatch(from -> from != null && from.work().equals("group"));
     List<List<Feed>> sides =
         excepts || intersects ? operator.feeds().map(List::of).toList() : operator.sides;
     return sides.size() < 2 ? List.of() : sides;

@@ -118,10 +118,7 @@ class PostgresFinderTest {
       }
     }
   }
-  }
-
-  @Test
-  void moneyIsANumberAndAnArraysElementsAreSpeltAsSingleValuesAre() throws IOException {
+  @Test void moneyIsANumberAndAnArraysElementsAreSpeltAsSingleValuesAre() throws IOException {
     server.sql(
         """
         DROP TABLE IF EXISTS t;

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import java.util.Set;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import java.nio.file.Path;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Map;
  *
  * @param inputs each input's URL by its name, which is its table's
  * @param outputs each output's, likewise
+ * @param keyedChanges the inputs in which each key's changes must stay in order
  */
 public record CompiledScript(
-    Path jar, Map<String, String> inputs, Map<String, String> outputs, ScriptSettings settings) {}
+    Path jar, Map<String, String> inputs, Map<String, String> outputs, Set<String> keyedChanges, ScriptSettings settings) {}

@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile;
 
+import java.util.TreeSet;
+import java.util.Set;
 import static dev.reprise.sql.compile.code.JavaSource.quote;
 
 import dev.reprise.api.internal.Scripted;
@@ -29,7 +31,8 @@ final class PipelineOutline {
 
   final Map<String, String> inputs = new TreeMap<>();
   final Map<String, List<String>> expectedColumns = new TreeMap<>();
-  final Map<String, String> outputs = new TreeMap<>();
+  final Set<String> keyedChanges = new TreeSet<>();
+final Map<String, String> outputs = new TreeMap<>();
   private final Map<String, Scripted.Part> parts = new LinkedHashMap<>();
   private final Map<String, Scripted.Basis> bases = new LinkedHashMap<>();
   private final Map<String, String> written = new TreeMap<>();

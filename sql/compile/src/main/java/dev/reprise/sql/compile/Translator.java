@@ -377,7 +377,8 @@ final class Translator implements Translation {
     String name = operatorNames.take(table.name(), "");
     var reader =
         new TableReader(name, scans.stream().filter(it -> it.table().equals(table)).toList(), this);
-    outline.expectedColumns.put(name, reader.expectedColumns());
+    if (table.hasKeyedChanges()) { outline.keyedChanges.add(name); }
+outline.expectedColumns.put(name, reader.expectedColumns());
     Table.Watermark watermark = table.watermark();
     outline.addInput(
         name,

@@ -57,8 +57,8 @@ final class FolderTables implements TableConnector {
     } else {
       query.put("follow", "true");
     }
-    if (table.changes() == Table.Changes.RETRACTIONS && !table.primaryKey().isEmpty()) {
-      query.put("serial", "true"); // A key's changes must stay in order.
+    if (table.hasKeyedChanges()) {
+      query.put("serial", "true"); 
     }
     if (options.flag("source.ordered")) {
       query.put("ordered", "true");

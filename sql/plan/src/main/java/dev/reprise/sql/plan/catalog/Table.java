@@ -107,4 +107,9 @@ public record Table(
         ? Changes.RETRACTIONS
         : Changes.INSERTS;
   }
+
+  /** Whether it is a change stream in which each key's changes must stay in order. */
+  public boolean hasKeyedChanges() {
+    return changes() == Changes.RETRACTIONS && !primaryKey().isEmpty();
+  }
 }
