@@ -1,8 +1,8 @@
 package dev.reprise.client;
 
-import dev.reprise.connect.Connectors;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.connect.Connectors;
 import dev.reprise.connect.UrlParts;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
@@ -39,13 +39,19 @@ public record TableShapes(GivenUrls says, @Nullable Submission running) {
   public Map<String, String> inputs(Map<String, String> given) {
     Map<String, String> all = completed(given, true);
     // A script that names a topic does not say how a folder in its place is read.
-    all.replaceAll((name, url) -> says.inputs().containsKey(name)
-                && !Connectors.isFolder(says.inputs().get(name)) && isReadInOrder(name) ? inOrder(url) : url);
-    return all; }
+    all.replaceAll((name, url) ->
+        says.inputs().containsKey(name)
+                && !Connectors.isFolder(says.inputs().get(name))
+                && isReadInOrder(name)
+            ? inOrder(url)
+            : url);
+    return all;
+  }
 
   private boolean isReadInOrder(String name) {
     return running != null
-        && "true".equals(UrlParts.of(running.inputs().getOrDefault(name, "")).options().get("serial"));
+        && "true"
+            .equals(UrlParts.of(running.inputs().getOrDefault(name, "")).options().get("serial"));
   }
 
   /** Has a folder's files read one after another. Other inputs keep a key's order anyway. */

@@ -1,6 +1,5 @@
 package dev.reprise.cli.sql;
 
-import java.util.Set;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.ScriptUrls;
 import dev.reprise.client.TableShapes;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 public record PipelineFile(
     Path jar,
     Map<String, String> inputs,
-    Map<String, String> outputs, Set<String> keyedChanges, int parallelism,
+    Map<String, String> outputs,
+    Set<String> keyedChanges,
+    int parallelism,
     @Nullable Duration epoch,
     @Nullable CodeFile script) {
   public static boolean isScript(Path file) {
@@ -56,7 +58,9 @@ public record PipelineFile(
     return new PipelineFile(
         jar,
         overridden(inputs, urls.inputs()),
-        overridden(outputs, urls.outputs()), keyedChanges, parallelism,
+        overridden(outputs, urls.outputs()),
+        keyedChanges,
+        parallelism,
         epoch,
         script);
   }
@@ -64,8 +68,9 @@ public record PipelineFile(
   /** Its inputs in a new pipeline, with those that a command gives in their place. */
   public Map<String, String> inputsWith(Map<String, String> given) {
     Map<String, String> completed = shapes().inputs(given);
- completed.replaceAll((name, url) -> keyedChanges.contains(name) ? TableShapes.inOrder(url) : url);
- return overridden(inputs, completed);
+    completed.replaceAll(
+        (name, url) -> keyedChanges.contains(name) ? TableShapes.inOrder(url) : url);
+    return overridden(inputs, completed);
   }
 
   /** The same for its outputs. */

@@ -32,7 +32,9 @@ final class ScriptJars {
       return new PipelineFile(
           jar,
           compiled.inputs(),
-          compiled.outputs(), compiled.keyedChanges(), compiled.settings().parallelism(),
+          compiled.outputs(),
+          compiled.keyedChanges(),
+          compiled.settings().parallelism(),
           epoch.isZero() ? null : epoch,
           digest(script).withUrls(ScriptUrls.storable(compiled.inputs(), compiled.outputs())));
     } catch (SqlRefused e) {

@@ -1,10 +1,10 @@
 package dev.reprise.cli.sql;
 
-import dev.reprise.client.TableShapes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.client.ScriptUrls;
+import dev.reprise.client.TableShapes;
 import dev.reprise.store.Checked;
 import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.CodeFile;
@@ -105,7 +105,8 @@ class PipelineFileTest {
     Map<String, String> given = Map.of("t", "/dump");
     Map<String, String> inputs = file.inputsWith(given);
     assertThat(inputs).containsEntry("t", "/dump?idle=never&serial=true");
-    var running = new Submission("p", Checked.describe("code"), Map.of(), inputs, Map.of(), 1, List.of());
+    var running =
+        new Submission("p", Checked.describe("code"), Map.of(), inputs, Map.of(), 1, List.of());
     assertThat(TableShapes.of(file.script(), running).inputs(given)).isEqualTo(inputs);
   }
 }

@@ -127,7 +127,8 @@ record ScriptOutline(List<Block> blocks) {
         operator.does.startsWith("aggregate COUNT(*) group by")
             && operator
                 .feeds()
-                .map(it -> stage(it.source)).allMatch(from -> from != null && from.work().equals("group"));
+                .map(it -> stage(it.source))
+                .allMatch(from -> from != null && from.work().equals("group"));
     List<List<Feed>> sides =
         excepts || intersects ? operator.feeds().map(List::of).toList() : operator.sides;
     return sides.size() < 2 ? List.of() : sides;

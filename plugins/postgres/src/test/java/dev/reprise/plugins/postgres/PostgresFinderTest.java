@@ -118,7 +118,9 @@ class PostgresFinderTest {
       }
     }
   }
-  @Test void moneyIsANumberAndAnArraysElementsAreSpeltAsSingleValuesAre() throws IOException {
+
+  @Test
+  void moneyIsANumberAndAnArraysElementsAreSpeltAsSingleValuesAre() throws IOException {
     server.sql(
         """
         DROP TABLE IF EXISTS t;

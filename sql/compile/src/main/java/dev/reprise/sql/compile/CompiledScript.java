@@ -1,9 +1,9 @@
 package dev.reprise.sql.compile;
 
-import java.util.Set;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A script's jar, and what the script says of how to run it. The jar holds no credential, and no
@@ -14,4 +14,8 @@ import java.util.Map;
  * @param keyedChanges the inputs in which each key's changes must stay in order
  */
 public record CompiledScript(
-    Path jar, Map<String, String> inputs, Map<String, String> outputs, Set<String> keyedChanges, ScriptSettings settings) {}
+    Path jar,
+    Map<String, String> inputs,
+    Map<String, String> outputs,
+    Set<String> keyedChanges,
+    ScriptSettings settings) {}

@@ -1,7 +1,5 @@
 package dev.reprise.sql.compile;
 
-import java.util.TreeSet;
-import java.util.Set;
 import static dev.reprise.sql.compile.code.JavaSource.quote;
 
 import dev.reprise.api.internal.Scripted;
@@ -11,7 +9,9 @@ import dev.reprise.sql.plan.syntax.Place;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class PipelineOutline {
   final Map<String, String> inputs = new TreeMap<>();
   final Map<String, List<String>> expectedColumns = new TreeMap<>();
   final Set<String> keyedChanges = new TreeSet<>();
-final Map<String, String> outputs = new TreeMap<>();
+  final Map<String, String> outputs = new TreeMap<>();
   private final Map<String, Scripted.Part> parts = new LinkedHashMap<>();
   private final Map<String, Scripted.Basis> bases = new LinkedHashMap<>();
   private final Map<String, String> written = new TreeMap<>();

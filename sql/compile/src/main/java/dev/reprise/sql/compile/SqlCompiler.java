@@ -42,7 +42,11 @@ public final class SqlCompiler {
     var translator = new Translator(inserts);
     ScriptJar.write(translator, functions.jars(), jar);
     return new CompiledScript(
-        jar, translator.outline.inputs, translator.outline.outputs, translator.outline.keyedChanges, translator.settings());
+        jar,
+        translator.outline.inputs,
+        translator.outline.outputs,
+        translator.outline.keyedChanges,
+        translator.settings());
   }
 
   /** The jars that a script names. None of their code is run. */

@@ -377,8 +377,10 @@ final class Translator implements Translation {
     String name = operatorNames.take(table.name(), "");
     var reader =
         new TableReader(name, scans.stream().filter(it -> it.table().equals(table)).toList(), this);
-    if (table.hasKeyedChanges()) { outline.keyedChanges.add(name); }
-outline.expectedColumns.put(name, reader.expectedColumns());
+    if (table.hasKeyedChanges()) {
+      outline.keyedChanges.add(name);
+    }
+    outline.expectedColumns.put(name, reader.expectedColumns());
     Table.Watermark watermark = table.watermark();
     outline.addInput(
         name,

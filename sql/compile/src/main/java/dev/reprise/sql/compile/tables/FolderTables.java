@@ -58,7 +58,7 @@ final class FolderTables implements TableConnector {
       query.put("follow", "true");
     }
     if (table.hasKeyedChanges()) {
-      query.put("serial", "true"); 
+      query.put("serial", "true");
     }
     if (options.flag("source.ordered")) {
       query.put("ordered", "true");
