@@ -12,4 +12,6 @@
 
 **What failed on the way.** Looking at earlier versions would fail once they had expired. A node's check of an output can create a table, so a dry run leaves it out.
 
+A tester, a model, then found that only the last repair was noted, which is mended. `apply` also refuses now if the pipeline was upgraded after it compared, so that two at once mix nothing.
+
 **Cost.** A dry run compiles and tries changed code, and so takes as long as the checks do.

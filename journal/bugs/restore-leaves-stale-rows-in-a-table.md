@@ -13,3 +13,15 @@
 **What failed on the way.** Four designs were dropped on paper. Writing the result again from state needs every operator to be able to, and Java code can't. A log of old rows in PostgreSQL grows with every update, for as long as any backup is kept. A compacted topic has lost its own earlier values. The captures alone cover only a young pipeline. In the first run, the proxy around each sink hid the new interface.
 
 **Cost.** A backup reads and stores each such place, and a topic that is not compacted is stored whole. A rewind reads the place twice, and a step back stops the pipeline for the second read. PostgreSQL's checksum of rows is now kept for every table with a key. None of that was timed. With no backup from a running cluster, and captures that have expired, the earlier rows are unknown.
+
+## What a tester of the fix found
+
+A new tester, a model, found nine ways in which the first version damaged a table, most of them in a plain step back. They had three causes.
+
+| Cause | It showed with | Rule now |
+|---|---|---|
+| Captured output was taken for the table's past, whatever had changed since. | A renamed output or column, two outputs of one table, rows that were set aside, a place that a rewind had filled, and a return to an earlier place | Each epoch must have gone to that very place, from one output, with the same columns (`PublishedValues`). Otherwise the past is unknown. A step back touches only the keys that its undone epochs wrote, if their output is there and the table keeps keys as they are spelt. |
+| Keys and writers were misjudged. | Two spellings of a key in a large table, and another pipeline's at-least-once messages | If a table may respell keys, the captured output is written again in its order. A message outside a transaction counts as another writer's. |
+| Nothing fenced a rewind. | A paused node | All of a pipeline's rewinds are epochs of one publisher, and the node checks that the pipeline has not gone on, before and after the sink reads the rows. |
+
+A node that stalls after that last check can still commit late, if the operator resumes without repeating the command. A rewind also leaves a mark now, which a restore and a later fork look for, and a repair takes it for the pipeline's own writing. Only the tester's scripts have run those, and the fence.

@@ -6,7 +6,7 @@
 
 **Cause.** Revocations are kept only in the store.
 
-**Fix.** The keyring notes where its tokens are known to be valid. A node that starts elsewhere, or that finds lost commits, suspends them all before it listens. `token reinstate` and `restore --moved` undo that.
+**Fix.** The keyring notes where its tokens are known to be valid. A node that starts elsewhere, or that finds lost commits, suspends them all before it listens. `token reinstate` undoes that. At first `restore --moved` did too, until a tester, a model, showed that one pipeline can have lost nothing in a store that has.
 
 **Test.** `RestoredTokensTest`. It was written with the fix.
 

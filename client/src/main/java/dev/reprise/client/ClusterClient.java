@@ -28,6 +28,7 @@ import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Scaling;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -186,20 +187,22 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /**
-   * Stops a running pipeline for an upgrade, so that the new version does not run. If that is
-   * refused, it runs on.
+   * Makes an upgrade that was worked out from one version, unless that has been replaced.
+   *
+   * @param stops whether to stop the pipeline first, so that the new version does not run. If that
+   *     is refused, it runs on
    */
-  public PipelineStatus stopAndUpgrade(String name, Upgrade change) throws IOException {
+  public PipelineStatus upgradeFrom(Version seen, Upgrade change, boolean stops)
+      throws IOException {
+    String name = seen.submission().name();
     var stopped = new AtomicBoolean();
+    Parallel.Step stop =
+        () -> {
+          stop(name);
+          stopped.set(true);
+        };
     try {
-      return upgrade(
-          name,
-          change,
-          it ->
-              it.onceChecked(() -> {
-                stop(name);
-                stopped.set(true);
-              }));
+      return upgrade(name, change, it -> (stops ? it.onceChecked(stop) : it).onlyFrom(seen));
     } catch (IllegalArgumentException refusal) {
       // The leader judges it again, by what has committed since the checks.
       if (stopped.get() && !history(name).ended()) {

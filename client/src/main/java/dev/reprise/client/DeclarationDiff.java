@@ -67,10 +67,13 @@ public final class DeclarationDiff {
   /** Refuses a declaration that still has the code, or a parameter, that a repair has replaced. */
   public static void refuseRelapse(Submission running, Declaration wanted, CodeFile file) {
     CodeFile fix = running.file();
-    CodeFile.Mended bug = fix == null ? null : fix.mended();
-    if (fix == null || bug == null) {
-      return;
+    if (fix != null && fix.mended() != null) {
+      fix.mended().forEach(bug -> refuseRelapse(running, fix, bug, wanted, file));
     }
+  }
+
+  private static void refuseRelapse(
+      Submission running, CodeFile fix, CodeFile.Mended bug, Declaration wanted, CodeFile file) {
     Set<String> back = new TreeSet<>();
     if (!file.sourceDigest().equals(fix.sourceDigest())
         && file.sourceDigest().equals(bug.sourceDigest())) {
@@ -82,7 +85,7 @@ public final class DeclarationDiff {
       String value = wanted.parameters().get(key);
       if (Objects.equals(value, bug.parameters().get(key))
           && !Objects.equals(value, bug.fixed().get(key))
-          && Objects.equals(running.parameters().get(key), bug.fixed().get(key))) {
+          && !Objects.equals(value, running.parameters().get(key))) {
         back.add("the parameter " + key);
       }
     }

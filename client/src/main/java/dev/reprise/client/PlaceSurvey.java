@@ -168,6 +168,13 @@ record PlaceSurvey(
             false);
   }
 
+  /**
+   * Whether a lost history has put it back. Only that leaves a stamp with no output and no token.
+   */
+  boolean wasRewound() {
+    return foreign.stream().anyMatch(it -> !it.stamp().hasOutput() && it.stamp().token() == null);
+  }
+
   /** Why the pipeline may not simply go on publishing here, or null if it may. */
   @Nullable String obstacle(History history) {
     return foreign.stream()

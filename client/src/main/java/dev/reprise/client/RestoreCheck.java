@@ -166,12 +166,12 @@ final class RestoreCheck {
               history.version().submission(),
               history.version().plan(),
               output ->
-                  choice.republish()
-                      && used.stream()
-                          .map(PlaceSurvey::place)
-                          .anyMatch(it ->
-                              it.url()
-                                  .equals(history.version().submission().outputs().get(output)))));
+                  ahead.stream()
+                      .anyMatch(it ->
+                          it.place()
+                                  .url()
+                                  .equals(history.version().submission().outputs().get(output))
+                              && (used.contains(it) ? choice.republish() : it.wasRewound()))));
     }
     objections.addAll(aboutInputs(choice));
     refuse(objections);

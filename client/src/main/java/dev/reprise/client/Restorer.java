@@ -13,6 +13,7 @@ import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Pedigree;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -114,7 +115,10 @@ public final class Restorer {
       History history = client.history(name);
       TableRewind tables = tablesOf(history, choice);
       var request = new RestoreCheck(client, store, history).request(choice, redirected, tables);
-      tables.run();
+      Pedigree.Restore restore = request.restore();
+      if (restore != null) {
+        tables.run(0, restore.timeline(), 0);
+      }
       holdForAFork(name, history);
       PipelineStatus status = client.ask(request);
       if (!history.ended()) { // A fork may need them.

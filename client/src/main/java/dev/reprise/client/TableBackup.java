@@ -1,5 +1,7 @@
 package dev.reprise.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.connect.rewind.SavedTable;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -68,7 +70,15 @@ final class TableBackup {
         }
         List<StoredObject> later = new ArrayList<>();
         store(TableCall.Action.LIST_LATER, output, epoch, later);
-        new SavedTable(uniqueName, epoch, commitMillis, read.others, read.objects, later)
+        new SavedTable(
+                uniqueName,
+                epoch,
+                commitMillis,
+                requireNonNull(submission.outputs().get(output)),
+                before.version().plan().rowsOf(output),
+                read.others,
+                read.objects,
+                later)
             .list(target, submission.name(), output);
       } catch (IOException e) {
         warn(output, e);
@@ -87,7 +97,7 @@ final class TableBackup {
             before.version().plan().rowsOf(output),
             before.published(output),
             epoch,
-            false)
+            null)
         .make(
             client, values -> objects.addAll(SavedTable.store(values, target, submission.name())));
   }

@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.rewind.KeyValue;
+import dev.reprise.connect.rewind.RewindTerms;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.access.Right;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param pipeline the one whose records the place holds
  * @param submission that of the version or the fork which is to write there, for its code and URL
  * @param after for {@link Action#LIST_LATER}, the epoch after which to begin
- * @param unshared as in {@link KeyedPlace#compare}
+ * @param terms for {@link Action#REWIND}
  */
 public record TableCall(
     Action action,
@@ -35,7 +36,7 @@ public record TableCall(
     @Nullable OutputRows rows,
     long after,
     long epoch,
-    boolean unshared) {
+    @Nullable RewindTerms terms) {
   /** No other kind of query starts with it. */
   private static final byte MARK = '=';
 
@@ -44,8 +45,7 @@ public record TableCall(
     READ,
     /** Gives what the output has committed, up to the epoch. */
     LIST_LATER,
-    /** Refuses what {@link #REWIND} would. */
-    CHECK,
+
     /** Makes the place as it was once it had the epoch. Nothing may publish there meanwhile. */
     REWIND
   }

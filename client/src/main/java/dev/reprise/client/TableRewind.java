@@ -1,13 +1,19 @@
 package dev.reprise.client;
 
+import dev.reprise.connect.rewind.RewindTerms;
 import dev.reprise.connect.rewind.SavedTable;
 import dev.reprise.store.Checked;
 import dev.reprise.store.NotPermitted;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreHome;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.AwaitedRestore;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,7 +21,6 @@ import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,12 +67,19 @@ final class TableRewind {
           || !(unshared || repeats.test(output))) {
         continue;
       }
-      Function<TableCall.Action, TableCall> call =
-          action ->
-              new TableCall(action, name, writer, output, plan.rowsOf(output), 0, epoch, unshared);
+      var call =
+          new TableCall(
+              TableCall.Action.REWIND,
+              name,
+              writer,
+              output,
+              plan.rowsOf(output),
+              0,
+              epoch,
+              new RewindTerms(hasLost() ? 0 : history.lastEpoch(), unshared, "", null));
       try {
-        if (make(call.apply(TableCall.Action.CHECK)).keyed()) {
-          checked.add(call.apply(TableCall.Action.REWIND));
+        if (make(call).keyed()) {
+          checked.add(call);
         }
       } catch (InterruptedIOException | NotPermitted e) {
         throw e;
@@ -84,9 +96,45 @@ final class TableRewind {
     return !checked.isEmpty();
   }
 
-  /** Nothing may publish to the places meanwhile. It is safe to repeat. */
-  void run() throws IOException {
-    for (TableCall call : checked) {
+  private boolean hasLost() throws IOException {
+    return AwaitedRestore.reason(history, StoreHome.of(store), Footprint.reported(store, name))
+        != null;
+  }
+
+  /**
+   * Nothing may publish to the places meanwhile. It is safe to repeat.
+   *
+   * @param undoneUntil the last epoch that has been published there
+   * @param timeline with {@code firstEpoch}, says where the version that goes on begins
+   */
+  void run(long undoneUntil, String timeline, long firstEpoch) throws IOException {
+    for (TableCall asked : checked) {
+      String next = asked.submission().name();
+      var mark =
+          new Stamp(
+              Ancestry.familyOf(store, history.version().submission()),
+              next,
+              Stamp.NO_OUTPUT,
+              timeline,
+              firstEpoch,
+              null,
+              0);
+      var terms =
+          new RewindTerms(
+              hasLost() ? 0 : undoneUntil,
+              choice.mode() == TableChoice.Mode.REWIND,
+              RewindTerms.standingOf(store, next),
+              mark);
+      var call =
+          new TableCall(
+              asked.action(),
+              name,
+              asked.submission(),
+              asked.output(),
+              asked.rows(),
+              0,
+              epoch,
+              terms);
       try {
         long keys = make(call).keys();
         if (keys > 0) {

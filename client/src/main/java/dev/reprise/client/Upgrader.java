@@ -97,6 +97,14 @@ final class Upgrader {
     return this;
   }
 
+  Upgrader onlyFrom(Version seen) {
+    if (!seen.request().equals(current.request())) {
+      throw new IllegalArgumentException(
+          name + " was upgraded by someone else meanwhile; look, and try again");
+    }
+    return this;
+  }
+
   Upgrader withTables(TableChoice choice) {
     tableChoice = choice;
     return this;
@@ -362,7 +370,7 @@ final class Upgrader {
                   List.copyOf(job.outputs().values()),
                   change.republish()));
       checkRepublishing(job, start, own);
-      tables.run();
+      tables.run(history.lastEpoch(), Pedigree.FIRST_TIMELINE, 1);
       asked = true;
 
       return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
@@ -463,11 +471,22 @@ final class Upgrader {
           "a place can't be put back while %s may write there; cancel that pipeline first"
               .formatted(own.pipeline()));
     }
+    List<String> changedByAFork =
+        !forks || !atRest
+            ? List.of()
+            : PlaceSurvey.ofConnectors(client::marks, store, history, submission.outputs()).stream()
+                .filter(it ->
+                    it.writers().stream()
+                        .anyMatch(writer -> !Ancestry.leadsTo(writer, current.submission())))
+                .map(it -> it.place().output())
+                .toList();
     List<String> objections =
         tables.check(
             submission,
             plan,
-            shared.and(_ -> change.republish() && mayBeAhead && (!forks || atRest)));
+            shared
+                .and(_ -> change.republish() && mayBeAhead && (!forks || atRest))
+                .or(changedByAFork::contains));
     if (!objections.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n  ", objections));
     }
@@ -488,8 +507,8 @@ final class Upgrader {
       throw refusal;
     }
     try {
-      client.stop(name);
-      tables.run();
+      long copy = client.stop(name).epoch();
+      tables.run(copy - 1, history.pedigree().timeline(), copy);
     } catch (IOException | IllegalArgumentException e) {
       throw new IOException(
           "%s has gone back, but stays stopped, as %s. Mend that, repeat the command, and then run `reprise resume %1$s`"

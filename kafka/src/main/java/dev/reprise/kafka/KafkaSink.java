@@ -101,6 +101,7 @@ final class KafkaSink implements ParallelSink, ReadableSink {
     return new Stakes(
         new TopicContents(settings, topics, options.transactionTimeout()).readInto(into),
         marks().ofEveryFamily(),
+        false,
         false);
   }
 

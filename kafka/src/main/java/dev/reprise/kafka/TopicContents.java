@@ -5,6 +5,7 @@ import dev.reprise.api.connect.ReadableSink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,27 +17,29 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Reads all the committed messages of an output's topic. */
 final class TopicContents {
   private final Settings settings;
+  private final Map<TopicPartition, Topics.Place> places;
   private final Map<TopicPartition, Long> ends;
 
   /** A dead writer's open transaction holds a reader up until it times out. */
   private final Duration patience;
 
-  /** Each partition's last message with a key that Reprise did not write. */
+  /**
+   * Each partition's last message with a key that Reprise did not write, or that came with no mark.
+   */
   private final Map<Integer, Long> foreign = new TreeMap<>();
 
+  private final Map<TopicPartition, Long> firsts = new HashMap<>();
   private boolean misplaced;
 
   TopicContents(Settings settings, Topics topics, Duration transactionTimeout) throws IOException {
     this.settings = settings;
-    ends =
-        topics.offsets(
-            topics.await(topics.partitions()).keySet(),
-            OffsetSpec.latest(),
-            IsolationLevel.READ_UNCOMMITTED);
+    places = topics.await(topics.partitions());
+    ends = topics.offsets(places.keySet(), OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     patience = transactionTimeout.plusSeconds(30);
   }
 
@@ -48,6 +51,7 @@ final class TopicContents {
       // now.
       read(into, true);
     }
+    findUnmarked();
     return foreign.isEmpty() ? "" : foreign.toString();
   }
 
@@ -62,6 +66,8 @@ final class TopicContents {
             boolean inPlace =
                 BuiltInPartitioner.partitionForKey(record.key(), ends.size()) == record.partition();
             misplaced |= !inPlace;
+            firsts.putIfAbsent(
+                new TopicPartition(record.topic(), record.partition()), record.offset());
             if (inPlace || !onlyInPlace) {
               into.message(message(record));
             }
@@ -84,6 +90,40 @@ final class TopicContents {
     }
   }
 
+  /**
+   * An at-least-once output leaves no mark to say whose its messages are, and uses no transaction.
+   */
+  private void findUnmarked() throws IOException {
+    Map<TopicPartition, ReadBack.Reader> scans = new HashMap<>();
+    firsts.forEach((partition, first) ->
+        scans.put(
+            partition,
+            new ReadBack.Reader() {
+              private long position = first;
+
+              @Override
+              public long position() {
+                return position;
+              }
+
+              @Override
+              public void take(RecordBatch batch) {
+                position = batch.nextOffset();
+                if (!batch.isTransactional()) {
+                  foreign.merge(partition.partition(), batch.lastOffset(), Math::max);
+                }
+              }
+
+              @Override
+              public boolean ended() {
+                return false;
+              }
+            }));
+    try (var brokers = new BrokerClient(settings)) {
+      new ReadBack(brokers, places).read(scans);
+    }
+  }
+
   private long unread(Consumer<?, ?> consumer) {
     return ends.entrySet().stream()
         .mapToLong(it -> Math.max(0, it.getValue() - consumer.position(it.getKey())))
@@ -99,7 +139,7 @@ final class TopicContents {
     if (!headers.isEmpty() && headers.getLast().name().equals(KafkaSink.ID_HEADER)) {
       headers.removeLast();
     } else {
-      foreign.put(record.partition(), record.offset());
+      foreign.merge(record.partition(), record.offset(), Math::max);
     }
     return new Message(record.key(), record.value(), headers, record.timestamp());
   }

@@ -33,8 +33,9 @@ public interface ReadableSink extends Sink {
    *     ever has
    * @param marks the {@link Marks} of every family
    * @param hasDependents whether deleting a row and writing it again could lose anything
+   * @param hasSetAside whether it has ever left out a row that it was given
    */
-  record Stakes(String outsiders, List<String> marks, boolean hasDependents) {}
+  record Stakes(String outsiders, List<String> marks, boolean hasDependents, boolean hasSetAside) {}
 
   /** Gives all that has been published to the place, and perhaps some that is on its way. */
   Stakes readAll(@Nullable RowSchema schema, Holdings into) throws IOException;

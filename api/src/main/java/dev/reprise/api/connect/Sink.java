@@ -26,6 +26,13 @@ public interface Sink extends Closeable {
    */
   record Output(
       String publisher, long epoch, Instant committed, List<Part> parts, Commits commits) {
+    /**
+     * What all of one pipeline's publishers share, through restores and as its places are put back.
+     */
+    public static String writerOf(String publisher) {
+      return publisher.replaceFirst("\\.(rewind|\\p{XDigit}{8}-\\p{XDigit}{4})$", "");
+    }
+
     /** For a test of a sink, in which every epoch is the pipeline's own. */
     public Output(String publisher, long epoch, Instant committed, List<Part> parts) {
       this(publisher, epoch, committed, parts, (_, _) -> {});

@@ -277,7 +277,7 @@ final class Applier {
     boolean stops = remedies.contains(Remedy.SWITCH) && !history.stopped();
     Upgrade change = upgradeFor(wanted, history.version().submission(), remedies);
     if (change != null) {
-      var _ = stops ? client.stopAndUpgrade(name, change) : client.upgrade(name, change);
+      client.upgradeFrom(history.version(), change, stops);
     }
     if (remedies.contains(Remedy.RESCALE) && wanted.scaling() != null) {
       client.autoScale(name, wanted.scaling());

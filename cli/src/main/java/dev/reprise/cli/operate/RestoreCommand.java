@@ -88,7 +88,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin StoreOption storeOption;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     var choice =
         new RestoreChoice(
             Pairs.of("--out", outputs),
@@ -119,7 +119,7 @@ public final class RestoreCommand implements Callable<Integer> {
           chooses ? ClusterClient.connect(store) : ClusterClient.connectIfRunning(store)) {
         if (client != null) {
           int exit = restore(client.restorer(), choice);
-          settleTokens(store, moved && exit == Exit.OK);
+          noteSuspendedTokens(store);
           return exit;
         }
       }
@@ -132,13 +132,10 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static void settleTokens(Store store, boolean nothingLost)
-      throws IOException, InterruptedException {
+  private static void noteSuspendedTokens(Store store) throws IOException {
     List<String> suspended =
         TokenCommand.keyringOf(store).suspended().stream().map(AccessToken::name).toList();
-    if (nothingLost && !suspended.isEmpty()) {
-      TokenCommand.reinstate(store, suspended);
-    } else if (!suspended.isEmpty()) {
+    if (!suspended.isEmpty()) {
       Terminal.note(
           "Tokens may have been revoked since the backup, so all are suspended. Name those that"
               + " should be valid: reprise token reinstate "

@@ -143,17 +143,13 @@ public final class TokenCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       try (Store store = storeOption.open()) {
-        reinstate(store, names);
+        Keyring keys = keyringOf(store);
+        keys.suspendIfRestored(false);
+        keys.reinstate(names);
+        AccessLog.noteAdministration(store, "reinstate the tokens of " + names);
         Terminal.print("The tokens of " + String.join(", ", names) + " are valid.");
       }
       return Exit.OK;
     }
-  }
-
-  static void reinstate(Store store, List<String> names) throws IOException, InterruptedException {
-    Keyring keys = keyringOf(store);
-    keys.suspendIfRestored(false);
-    keys.reinstate(names);
-    AccessLog.noteAdministration(store, "reinstate the tokens of " + names);
   }
 }

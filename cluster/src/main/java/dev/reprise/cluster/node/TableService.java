@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.client.TableCall;
-import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.rewind.KeyValue;
 import dev.reprise.connect.rewind.KeyedPlace;
 import dev.reprise.connect.rewind.PublishedValues;
@@ -55,30 +54,15 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
     return switch (call.action()) {
       case READ -> new TableCall.Answer(true, place.read(values), 0);
       case LIST_LATER -> {
-        new PublishedValues(store, history, call.output())
+        new PublishedValues(store, history, url, call.rows())
             .between(call.after(), call.epoch(), values);
         yield new TableCall.Answer(true, "", 0);
       }
-      case CHECK ->
-          new TableCall.Answer(
-              true, "", place.compare(history, call.epoch(), call.unshared(), _ -> {}));
       case REWIND ->
           new TableCall.Answer(
               true,
               "",
-              place.compare(history, call.epoch(), call.unshared(), it -> publish(it, sink, url)));
+              place.rewind(history, call.epoch(), call.submission(), requireNonNull(call.terms())));
     };
-  }
-
-  private static void publish(Sink.Output changes, Sink sink, String url) throws IOException {
-    if (!OutputUrl.parse(url).atOnce()) {
-      sink.publish(changes);
-      return;
-    }
-    Sink.Writer writer = sink.writer();
-    for (Sink.Part part : changes.parts()) {
-      part.readInto(writer);
-    }
-    writer.flush();
   }
 }

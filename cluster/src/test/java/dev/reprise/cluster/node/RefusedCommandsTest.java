@@ -12,6 +12,7 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,6 +114,15 @@ class RefusedCommandsTest {
             () ->
                 client.upgrade(
                     "p", upgrade(Map.of(), outputs(fresh()), 0).redirecting(List.of("c")))),
+        new Refusal(
+            "someone else",
+            () -> {
+              Version now = new Manifest(cluster.store, "p").read().version();
+              client.upgradeFrom(
+                  new Version(1, "earlier", now.submission(), now.plan()),
+                  upgrade(Map.of(), outputs(fresh()), 0),
+                  random.nextBoolean());
+            }),
         new Refusal("has not ended", () -> client.forget("p")),
         new Refusal("captures", () -> client.forget("ended")),
         new Refusal("before it starts", () -> client.purge("ended", Instant.now(), Instant.EPOCH)));

@@ -9,6 +9,7 @@ import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
+import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.source.RowLines;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.BadLine;
@@ -45,7 +46,9 @@ public final class KeyedPlace {
   /** What the last read found. */
   private boolean holdsMessages;
 
-  private boolean hasDependents;
+  private boolean changedByAFork;
+
+  private ReadableSink.@Nullable Stakes stakes;
 
   /** {@code submission} is that of the pipeline whose records the place holds. */
   public KeyedPlace(
@@ -66,8 +69,7 @@ public final class KeyedPlace {
    * has.
    */
   public String read(KeyValue.Taker taker) throws IOException {
-    ReadableSink.Stakes stakes = sink.readAll(StagedRows.schemaOf(rows), new Reading(taker));
-    hasDependents = stakes.hasDependents();
+    stakes = sink.readAll(StagedRows.schemaOf(rows), new Reading(taker));
     String family = Ancestry.familyOf(store, submission);
     Set<String> others = new TreeSet<>(List.of(stakes.outsiders()));
     for (String mark : stakes.marks()) {
@@ -77,6 +79,8 @@ public final class KeyedPlace {
               && stamp.pipeline().equals(submission.name())
               && (stamp.output().equals(output)
                   || !submission.outputs().containsKey(stamp.output()));
+      changedByAFork |=
+          stamp.family().equals(family) && !Ancestry.leadsTo(stamp.pipeline(), submission);
       if (stamp.hasOutput() && !own) {
         others.add(mark);
       }
@@ -133,23 +137,58 @@ public final class KeyedPlace {
   }
 
   /**
-   * Finds what differs from the time when the place had just got an epoch, and returns how many
-   * keys do. It throws an {@link IllegalArgumentException} that says why, if that can't be known or
-   * undone.
+   * Makes the place as it was when it had just got an epoch, and returns how many keys differed. It
+   * throws an {@link IllegalArgumentException} that says why, if that can't be known or done.
    *
-   * @param unshared whether all that the place holds may be taken for the pipeline's own
-   * @param undo publishes the changes that undo it, if there are any
+   * @param next the version or the fork that is to write there
    */
-  public long compare(
-      History history, long epoch, boolean unshared, Parallel.Action<Sink.Output> undo)
+  public long rewind(History history, long epoch, Submission next, RewindTerms terms)
       throws IOException {
+    // As the epochs of one publisher, a rewind that stalls is fenced by any that begins later.
+    Instant begun = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    String url = requireNonNull(next.outputs().get(output));
+    try (var difference = new TableDifference(COMPARED_BYTES)) {
+      compare(history, epoch, url, terms, difference);
+      var changes =
+          new Undoing(
+              difference,
+              "rewind-" + StoreIdentity.fresh(),
+              () -> {
+                if (terms.mark() != null
+                    && !RewindTerms.standingOf(store, next.name()).equals(terms.standing())) {
+                  throw new IOException(next.name() + " has gone on meanwhile");
+                }
+              });
+      if (difference.differing() > 0 && rows != null && !holdsMessages) {
+        changes.readRows(_ -> {});
+      }
+      Stamp mark = terms.mark();
+      if (difference.differing() > 0 && mark != null) {
+        String publisher = submission.uniqueName(store) + ".rewind";
+        Sink.Marks marks = sink.marks();
+        if (marks != null) {
+          marks.write(mark.family(), publisher, new String(Json.bytes(mark), UTF_8));
+        }
+        changes.wasRead = false;
+        sink.publish(new Sink.Output(publisher, begun.toEpochMilli(), begun, List.of(changes)));
+        if (!changes.wasRead) {
+          throw new IOException("another command has put it back meanwhile");
+        }
+      }
+      return difference.differing();
+    }
+  }
+
+  private void compare(
+      History history, long epoch, String url, RewindTerms terms, TableDifference difference)
+      throws IOException {
+    var published = PublishedValues.by(epoch, store, history, output, url, rows);
     SavedTable copy =
         SavedTable.in(store, history, submission.uniqueName(store), output)
-            .filter(it -> it.epoch() <= epoch)
+            .filter(
+                it -> it.epoch() <= epoch && published.areAt(it.url()) && published.have(it.rows()))
             .orElse(null);
-    try (var sides = new TableDifference.Sides();
-        var difference = new TableDifference(COMPARED_BYTES)) {
-      var published = new PublishedValues(store, history, output);
+    try (var sides = new TableDifference.Sides()) {
       if (copy == null) {
         published.upTo(epoch, sides.later()::add);
       } else {
@@ -158,33 +197,56 @@ public final class KeyedPlace {
         published.between(copy.epoch(), epoch, sides.later()::add);
       }
       String others = read(sides.held()::add);
-      difference.compare(
-          sides,
-          !holdsMessages
-              && (sides.copied().count() > 0 || sink.mergesSpellings(StagedRows.schemaOf(rows))));
-      if (difference.differing() == 0) {
-        return 0;
-      } else if (!unshared && !others.equals(copy == null ? "" : copy.others())) {
+      ReadableSink.Stakes found = requireNonNull(stakes);
+      if (!published.areAt(url) && sides.held().count() > 0) {
+        throw new IllegalArgumentException(
+            "the output went elsewhere then, and this place is not empty");
+      } else if (found.hasSetAside() && sides.later().count() > 0) {
+        throw new IllegalArgumentException(
+            "it has set rows aside, so what was published need not be what it held");
+      }
+
+      TableDifference.Keys keys = TableDifference.Keys.ANY;
+      if (!holdsMessages && mayRespellKeys()) {
+        keys = TableDifference.Keys.RESPELT;
+      } else if (published.areAt(url)
+          && terms.undoneUntil() > 0
+          && !changedByAFork
+          && OutputUrl.parse(url).lostUntil() == 0
+          && published.since(epoch, terms.undoneUntil(), sides.undone()::add)) {
+        keys = TableDifference.Keys.UNDONE;
+      }
+      difference.compare(sides, keys);
+      if (terms.unshared() || difference.differing() == 0) {
+        return;
+      } else if (!others.equals(copy == null ? "" : copy.others())) {
         throw new IllegalArgumentException(
             "%d of its keys have changed, and another writer may have changed some. If none has, add --tables rewind"
                 .formatted(difference.differing()));
-      } else if (!unshared && hasDependents && difference.deletions() > 0) {
+      } else if (found.hasDependents() && difference.deletions() > 0) {
         throw new IllegalArgumentException(
             "that would delete %d rows, and with them any other columns and rows that depend on them. To allow it, add --tables rewind"
                 .formatted(difference.deletions()));
       }
-      var changes = new Undoing(difference, "rewind-" + StoreIdentity.fresh());
-      if (rows != null && !holdsMessages) {
-        changes.readRows(_ -> {});
-      }
-      undo.apply(
-          new Sink.Output(
-              submission.name() + "-" + changes.name(),
-              1,
-              Instant.now().truncatedTo(ChronoUnit.MILLIS),
-              List.of(changes)));
-      return difference.differing();
     }
+  }
+
+  /** A table may round a number or a time. */
+  private boolean mayRespellKeys() throws IOException {
+    RowSchema schema = StagedRows.schemaOf(rows);
+    var exact =
+        Set.of(
+            RowSchema.TypeName.BOOLEAN,
+            RowSchema.TypeName.INT,
+            RowSchema.TypeName.LONG,
+            RowSchema.TypeName.STRING,
+            RowSchema.TypeName.UUID,
+            RowSchema.TypeName.DATE);
+    return schema != null
+        && (sink.mergesSpellings(schema)
+            || !schema.key().stream()
+                .allMatch(
+                    it -> exact.contains(schema.columns().get(schema.indexOf(it)).type().name())));
   }
 
   private final class Undoing implements Sink.Part {
@@ -192,7 +254,13 @@ public final class KeyedPlace {
     private final String name;
     private long count;
 
-    Undoing(TableDifference difference, String name) {
+    /** Throws if the changes are no longer wanted. */
+    private final Parallel.Step check;
+
+    volatile boolean wasRead;
+
+    Undoing(TableDifference difference, String name, Parallel.Step check) {
+      this.check = check;
       this.difference = difference;
       this.name = name;
     }
@@ -212,11 +280,18 @@ public final class KeyedPlace {
       return difference.changes();
     }
 
+    private void forEachChange(KeyValue.Taker taker) throws IOException {
+      check.run();
+      difference.forEachChange(taker);
+      check.run();
+      wasRead = true;
+    }
+
     /** Each has a new id, as a reader may drop one that it knows. */
     @Override
     public synchronized void readInto(Sink.Receiver receiver) throws IOException {
       count = 0;
-      difference.forEachChange(it -> receiver.accept(name + "." + count++, it.message()));
+      forEachChange(it -> receiver.accept(name + "." + count++, it.message()));
     }
 
     @Override
@@ -230,7 +305,7 @@ public final class KeyedPlace {
       var staged = new StagedRows(requireNonNull(rows));
       count = 0;
       try {
-        difference.forEachChange(it ->
+        forEachChange(it ->
             receiver.accept(
                 staged.read(it.id().isEmpty() ? name + "." + count++ : it.id(), it.message())));
       } catch (BadLine e) {

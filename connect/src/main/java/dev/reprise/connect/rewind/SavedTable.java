@@ -8,6 +8,7 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an output's place held once it had an epoch, as a backup keeps it.
@@ -36,6 +38,8 @@ public record SavedTable(
     String pipeline,
     long epoch,
     long commitMillis,
+    String url,
+    @Nullable OutputRows rows,
     String others,
     List<StoredObject> copied,
     List<StoredObject> later) {

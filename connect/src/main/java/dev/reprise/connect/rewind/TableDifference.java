@@ -10,8 +10,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,20 +28,25 @@ final class TableDifference implements Closeable {
   private static final int SHARES = 8;
   private static final int ENTRY_BYTES = 256;
 
-  /** What the place holds, what a copy of it had, and what was published after the copy. */
-  record Sides(KeyValueFile held, KeyValueFile copied, KeyValueFile later) implements Closeable {
+  /**
+   * What the place holds, what a copy of it had, what was published after the copy, and what is to
+   * be undone.
+   */
+  record Sides(KeyValueFile held, KeyValueFile copied, KeyValueFile later, KeyValueFile undone)
+      implements Closeable {
     Sides() throws IOException {
-      this(new KeyValueFile(), new KeyValueFile(), new KeyValueFile());
+      this(new KeyValueFile(), new KeyValueFile(), new KeyValueFile(), new KeyValueFile());
     }
 
     private List<KeyValueFile> all() {
-      return List.of(held, copied, later);
+      return List.of(held, copied, later, undone);
     }
 
     @Override
     public void close() throws IOException {
       try (held;
-          copied) {
+          copied;
+          undone) {
         later.close();
       }
     }
@@ -53,16 +61,28 @@ final class TableDifference implements Closeable {
     this.mostBytes = mostBytes;
   }
 
-  /**
-   * With {@code respelt}, all the later values are among the changes, since any may have a copied
-   * row's key.
-   */
-  void compare(Sides sides, boolean respelt) throws IOException {
-    compare(sides, respelt, 0);
+  /** How much can be told from the bytes of keys. */
+  enum Keys {
+    /** Only those on the side of what is undone have changed. */
+    UNDONE,
+    /** Any may have changed. */
+    ANY,
+    /**
+     * Any may have, and several may stand for one row. So all that came after the copy is written
+     * again, in order.
+     */
+    RESPELT
   }
 
-  private void compare(Sides sides, boolean respelt, int depth) throws IOException {
-    if (compareIfItFits(sides, respelt)) {
+  void compare(Sides sides, Keys keys) throws IOException {
+    compare(sides, keys, 0);
+    if (keys == Keys.RESPELT) {
+      sides.later.forEach(changes.later::add);
+    }
+  }
+
+  private void compare(Sides sides, Keys keys, int depth) throws IOException {
+    if (compareIfItFits(sides, keys)) {
       return;
     }
     List<Sides> shares = new ArrayList<>();
@@ -86,7 +106,7 @@ final class TableDifference implements Closeable {
                     .add(it));
       }
       for (Sides share : shares) {
-        compare(share, respelt, depth + 1);
+        compare(share, keys, depth + 1);
       }
     } finally {
       for (Sides share : shares) {
@@ -95,46 +115,36 @@ final class TableDifference implements Closeable {
     }
   }
 
-  private boolean compareIfItFits(Sides sides, boolean respelt) throws IOException {
+  private boolean compareIfItFits(Sides sides, Keys keys) throws IOException {
     var held = new Fold(sides.held);
     var copied = new Fold(sides.copied);
     var later = new Fold(sides.later);
-    if (held.isTooLarge() || copied.isTooLarge() || later.isTooLarge()) {
+    var undone = new Fold(sides.undone);
+    if (Stream.of(held, copied, later, undone).anyMatch(Fold::isTooLarge)) {
       return false;
     }
-    for (KeyValue has : held.last.values()) {
-      if (!has.deletes()
-          && !copied.last.containsKey(has.key())
-          && !later.last.containsKey(has.key())) {
-        want(
-            new KeyValue(
-                "", new Message(has.message().key(), null, List.of(), Message.NO_TIMESTAMP)),
-            held,
-            false,
-            changes.held);
+    Set<ByteBuffer> all = new LinkedHashSet<>();
+    (keys == Keys.UNDONE ? List.of(undone) : List.of(held, copied, later))
+        .forEach(it -> all.addAll(it.last.keySet()));
+    for (ByteBuffer key : all) {
+      KeyValue has = held.last.get(key);
+      KeyValue published = later.last.get(key);
+      KeyValue wanted = published != null ? published : copied.last.get(key);
+      if (wanted == null) {
+        Message some = requireNonNull(has != null ? has : undone.last.get(key)).message();
+        wanted = new KeyValue("", new Message(some.key(), null, List.of(), Message.NO_TIMESTAMP));
       }
-    }
-    for (KeyValue had : copied.last.values()) {
-      if (!later.last.containsKey(had.key())) {
-        want(had, held, false, changes.copied);
+      if (!Arrays.equals(wanted.message().value(), has == null ? null : has.message().value())) {
+        differing++;
+        deletions += wanted.deletes() ? 1 : 0;
+        if (published == null) {
+          (wanted.deletes() ? changes.held : changes.copied).add(wanted);
+        } else if (keys != Keys.RESPELT) {
+          changes.later.add(wanted);
+        }
       }
-    }
-    for (KeyValue published : later.last.values()) {
-      want(published, held, respelt, changes.later);
     }
     return true;
-  }
-
-  private void want(KeyValue wanted, Fold held, boolean anyway, KeyValueFile to)
-      throws IOException {
-    KeyValue has = held.last.get(wanted.key());
-    boolean differs =
-        !Arrays.equals(wanted.message().value(), has == null ? null : has.message().value());
-    differing += differs ? 1 : 0;
-    deletions += differs && wanted.deletes() ? 1 : 0;
-    if (differs || anyway) {
-      to.add(wanted);
-    }
   }
 
   /** Each key's last value in a file, until those take too much memory. */

@@ -32,7 +32,7 @@ class TableDifferenceTest {
           IntStream.range(0, 200)
               .filter(it -> !Objects.equals(table.get("k" + it), wanted.get("k" + it)))
               .count();
-      difference.compare(sides, false);
+      difference.compare(sides, TableDifference.Keys.ANY);
       difference.forEachChange(it -> apply(it, table));
       assertThat(table).isEqualTo(wanted);
       assertThat(difference.changes()).isEqualTo(difference.differing()).isEqualTo(differing);
@@ -43,15 +43,30 @@ class TableDifferenceTest {
   void aTableThatSpellsKeysItsOwnWayStillEndsRight() throws IOException {
     Map<String, String> table = new HashMap<>(Map.of("b", "lost"));
     try (var sides = new TableDifference.Sides();
-        var difference = new TableDifference(1 << 20)) {
+        var difference = new TableDifference(1)) {
       sides.held().add(value("b", "lost"));
       sides.copied().add(value("a", "deleted since"));
       sides.later().add(value("A", null));
+      sides.later().add(value("b", "earlier"));
       sides.later().add(value("B", "right"));
-      difference.compare(sides, true);
+      difference.compare(sides, TableDifference.Keys.RESPELT);
       difference.forEachChange(it -> apply(it, table));
     }
     assertThat(table).isEqualTo(Map.of("b", "right"));
+  }
+
+  @Test
+  void aStepBackLeavesTheKeysThatItsEpochsDidNotWrite() throws IOException {
+    Map<String, String> table = new HashMap<>(Map.of("own", "undone", "other", "kept"));
+    try (var sides = new TableDifference.Sides();
+        var difference = new TableDifference(1)) {
+      sides.held().add(value("own", "undone"));
+      sides.held().add(value("other", "kept"));
+      sides.undone().add(value("own", "undone"));
+      difference.compare(sides, TableDifference.Keys.UNDONE);
+      difference.forEachChange(it -> apply(it, table));
+    }
+    assertThat(table).isEqualTo(Map.of("other", "kept"));
   }
 
   private static void fill(KeyValueFile file, Map<String, String> model, SplittableRandom random)

@@ -42,6 +42,12 @@ public record Ancestry(String family, List<String> ancestors, List<Stamp> repeat
     return new Ancestry(familyOf(store, submission), ancestors, repeated);
   }
 
+  /** Whether a relative of that name is this pipeline, or one that it descends from. */
+  public static boolean leadsTo(String relative, Submission submission) {
+    return relative.equals(submission.name())
+        || (submission.ancestry() != null && submission.ancestry().ancestors.contains(relative));
+  }
+
   /** Stands for all the families whose first pipelines had the name that this one's had. */
   public static String namesakesOf(Submission submission) {
     return Objects.requireNonNullElse(submission.family(), submission.name()) + NAMESAKES;

@@ -1,6 +1,8 @@
 package dev.reprise.store.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param digest equal for two builds of the same code, whenever they were made
  * @param urls those that a script gives its tables. Release 0.5.0 stores none, and may drop them
- * @param mended what a repair replaced, until other code is given. Release 0.5.0 may drop that too
+ * @param mended what each repair replaced, until other code is given. Release 0.5.0 may drop that
+ *     too
  */
 public record CodeFile(
     String name,
     String digest,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GivenUrls urls,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Mended mended) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Mended> mended) {
   /**
    * The {@link #sourceDigest} and the parameters of a version that had a bug, and those of its fix.
    */
@@ -37,11 +40,9 @@ public record CodeFile(
   /** As the code with which a version was repaired, with these parameters. */
   public CodeFile mending(Submission faulty, Map<String, String> parameters) {
     CodeFile was = faulty.file();
-    return new CodeFile(
-        name,
-        digest,
-        urls,
-        new Mended(was == null ? "" : was.sourceDigest(), faulty.parameters(), parameters));
+    List<Mended> all = new ArrayList<>(was == null || was.mended == null ? List.of() : was.mended);
+    all.add(new Mended(was == null ? "" : was.sourceDigest(), faulty.parameters(), parameters));
+    return new CodeFile(name, digest, urls, all);
   }
 
   /**

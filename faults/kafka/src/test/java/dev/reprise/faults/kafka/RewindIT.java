@@ -107,6 +107,92 @@ class RewindIT {
     rig.client.cancel(stock.name);
   }
 
+  @Test
+  void aRewindWritesNoRowWhoseEarlierValueIsInDoubt() throws Exception {
+    server.sql(
+        "CREATE TABLE first (k int8 PRIMARY KEY, n int8); CREATE TABLE second (LIKE first INCLUDING"
+            + " ALL)");
+    var rows = new Doubted();
+    run(
+            "submit",
+            rows.script("o", "first", "n"),
+            "--name",
+            "doubted",
+            "--epoch",
+            "300ms",
+            "--parallelism",
+            1)
+        .orThrow();
+    rows.send(1, "first");
+    long epoch = rig.client.status("doubted").epoch() + 1;
+    rows.send(2, "first");
+    rig.client.stop("doubted");
+
+    server.sql("ALTER TABLE first RENAME n TO m; INSERT INTO second VALUES (9, 9)");
+    Cli.Result renamed =
+        run(
+            "upgrade",
+            "doubted",
+            rows.script("o", "first", "m"),
+            "--from-epoch",
+            epoch,
+            "--republish");
+    assertThat(renamed.err()).contains("had other columns");
+    server.sql("ALTER TABLE first RENAME m TO n");
+    String other = rig.client.running("doubted").outputs().get("o").replace("first", "second");
+    assertThat(
+            run(
+                    "upgrade",
+                    "doubted",
+                    "--out",
+                    "o=" + other,
+                    "--from-epoch",
+                    epoch,
+                    "--tables",
+                    "rewind")
+                .err())
+        .contains("not empty");
+    assertThat(server.sql("TABLE first UNION TABLE second ORDER BY 1"))
+        .containsExactly("1|1", "2|2", "9|9");
+
+    server.sql("INSERT INTO first VALUES (8, 8)");
+    run(
+            "upgrade",
+            "doubted",
+            rows.script("renamed", "first", "n"),
+            "--from-epoch",
+            epoch,
+            "--republish",
+            "--tables",
+            "rewind")
+        .orThrow();
+    assertThat(server.sql("TABLE first ORDER BY 1")).containsExactly("1|1", "8|8");
+    rig.client.cancel("doubted");
+  }
+
+  private static final class Doubted {
+    private final Path input = Files.createDirectory(dir.resolve("doubted-in"));
+
+    Doubted() throws IOException {}
+
+    Path script(String output, String table, String column) throws IOException {
+      return Files.writeString(
+          dir.resolve("doubted.sql"),
+          """
+          CREATE TABLE numbers (n BIGINT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'json', 'source.monitor-interval' = '1s');
+          CREATE TABLE %s (k BIGINT PRIMARY KEY NOT ENFORCED, %s BIGINT)
+            WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%d/postgres', 'table-name' = '%s', 'username' = 'postgres');
+          INSERT INTO %2$s SELECT n, n FROM numbers;
+          """
+              .formatted(input, output, column, server.port(), table));
+    }
+
+    void send(int n, String table) throws Exception {
+      Files.writeString(input.resolve(n + ".jsonl"), "{\"n\":" + n + "}\n");
+      Rig.eventually(() -> !server.sql("SELECT 1 FROM " + table + " WHERE k = " + n).isEmpty());
+    }
+  }
+
   /** It comes last, since it leaves the store a restored one. */
   @Test
   @Order(Integer.MAX_VALUE)

@@ -141,6 +141,14 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
         Long.toString(number));
   }
 
+  boolean hasSetAside() throws SQLException {
+    return !Sql.texts(
+            connection,
+            "SELECT 1 FROM %s WHERE table_name = ? LIMIT 1".formatted(table.beside(REFUSED)),
+            table.name())
+        .isEmpty();
+  }
+
   long countSetAside(String publisher, long epoch) throws SQLException {
     return Sql.query(
             connection,

@@ -80,6 +80,11 @@ final class PostgresFinder implements RowFinder {
             case LIST, MAP, ROW, JSON -> column.category().equals("S") ? name + "::json" : name;
             case STRING, BYTES, UUID, TIME, TIMESTAMP, INSTANT -> select(column, field.type());
           };
+      if (column.typeName().equals("_bytea")) {
+        cast =
+            "CASE WHEN %1$s IS NOT NULL THEN ARRAY(SELECT translate(encode(reprise_item, 'base64'), E'\\n', '') FROM unnest(%1$s) reprise_item) END"
+                .formatted(name);
+      }
       list.add(cast + " AS " + Sql.quote(field.name()));
     }
     return list.toString();

@@ -197,7 +197,8 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
           new Stakes(
               others == 0 ? "" : Long.toString(others),
               own.marksOf(it -> !RowChecksum.isNotedIn(it)),
-              !loader.ownsItsRows());
+              !loader.ownsItsRows(),
+              own.hasSetAside());
       commit(session);
       return stakes;
     });

@@ -2,6 +2,7 @@ package dev.reprise.plugins.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.api.connect.Sink;
 import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,7 +16,7 @@ record RowChecksum(OwnTables own, String publisher) {
   private static final String FAMILIES = "rows of ";
 
   private String family() {
-    return FAMILIES + publisher;
+    return FAMILIES + Sink.Output.writerOf(publisher);
   }
 
   /** Whether a family's marks are such notes. */

@@ -111,6 +111,7 @@ final class IcebergSink implements PreparingSink, ReadableSink, Sink.Marks {
     return new Stakes(
         contents.outsiders(),
         List.copyOf(PropertyUtil.propertiesWithPrefix(table.properties(), MARKS).values()),
+        false,
         false);
   }
 

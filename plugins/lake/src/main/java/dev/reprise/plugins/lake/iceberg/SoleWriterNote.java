@@ -1,5 +1,6 @@
 package dev.reprise.plugins.lake.iceberg;
 
+import dev.reprise.api.connect.Sink;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -11,7 +12,7 @@ import org.apache.iceberg.Transaction;
  */
 record SoleWriterNote(String publisher) {
   private String property() {
-    return "reprise.sole-writer." + publisher;
+    return "reprise.sole-writer." + Sink.Output.writerOf(publisher);
   }
 
   /** Whether the table is known to have had nothing but compactions since. */
