@@ -21,7 +21,7 @@ Another model did them in Chromium, with seven pipelines on three nodes, for nin
 | Step | What the pages said |
 |---|---|
 | 1. A script's crash | "at line 5 of the script", and `FIXED.sql`. The script's own name is only in `status`. |
-| 2. The age in a crash loop | It grew with the clock. After a change of leader it fell to 3 min, where 8 was right. That was not mended. |
+| 2. The age in a crash loop | It grew with the clock. After a change of leader it fell to 3 min, where 8 was right. The manifest keeps only eight crashes, so from level 6 each now has the time of its loop's first. `FreshnessTest` failed before that. |
 | 3. The age behind a slow operator | It was never too great. But it was 3 s where the untimed input had waited over 5 min. |
 | 4. One output is down | "The output 'copy' lacks 63 epochs, since" the right time. The two boxes in the graph still look alike. |
 | 5. A slow operator | 47 to 61 records a second, in a red box. For its first 15 s, which were one batch, the chart had 0/s. |

@@ -665,7 +665,8 @@ final class Attempt {
             exception,
             failed.event(),
             failed.crash(),
-            context.level.get() >= Crash.LEVEL_WITH_AHEAD ? failed.ahead() : null);
+            context.level.get() >= Crash.LEVEL_WITH_AHEAD ? failed.ahead() : null,
+ null);
     return new Outcome(why, true, crash, forLog);
   }
 

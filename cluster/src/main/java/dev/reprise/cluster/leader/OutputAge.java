@@ -88,11 +88,7 @@ final class OutputAge {
 
   void observe(History history, Publisher publisher, PipelineStatus.@Nullable Behind behind) {
     waitedMillis = behind == null || behind.byMillis() == null ? 0 : behind.byMillis();
-    OptionalLong crashed =
-        history.crashes().stream()
-            .filter(it -> !it.isOver(history.lastEpoch()))
-            .mapToLong(Crash::timeMillis)
-            .min();
+    OptionalLong crashed = history.stuckSince();
     stuckSince = crashed.isEmpty() ? UNKNOWN : Math.min(stuckSince, crashed.getAsLong());
     long now = context.env.monotonicMillis();
     targetMillis = history.version().submission().longestEpochMillis();

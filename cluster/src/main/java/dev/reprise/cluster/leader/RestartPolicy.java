@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import java.util.OptionalLong;
 import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
@@ -108,6 +109,10 @@ final class RestartPolicy {
         || draft.history().ended()) {
       unrecorded = null;
     } else if (mayReportIn(draft)) {
+      OptionalLong since = durable.stuckSince();
+      if (since.isPresent() && context.level.get() >= Crash.LEVEL_WITH_AHEAD) {
+        unrecorded = unrecorded.inLoopSince(since.getAsLong());
+      }
       draft.add(new Entry.Crashed(unrecorded));
     }
   }

@@ -124,6 +124,10 @@ class FreshnessTest {
     start(1_000);
     rig.time.run(600_000);
     assertThat(rig.status("p").freshness().ageMillis()).isBetween(600_000L, 610_000L);
+
+    rig.world.kill(rig.leader("p"), false);
+    rig.time.run(30_000);
+    assertThat(rig.status("p").freshness().ageMillis()).isBetween(630_000L, 640_000L);
   }
 
   @Test

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param event the record or timer being handled, if the pipeline's code or input is at fault
  * @param evidence replays to the exception
  * @param ahead where the event lies, until a commit passes it; always null below feature level 6
+ * @param firstMillis the time of the first crash of its loop, which the manifest may have dropped;
+ *     likewise null below that level
  */
 public record Crash(
     long attempt,
@@ -21,8 +23,9 @@ public record Crash(
     String exception,
     @Nullable String event,
     @Nullable StoredObject evidence,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventAhead ahead) {
-  /** The feature level from which {@link #ahead} is stored. */
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventAhead ahead,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long firstMillis) {
+  /** The feature level from which {@link #ahead} and {@link #firstMillis} are stored. */
   public static final int LEVEL_WITH_AHEAD = 6;
 
   /** One whose event has no known place. */
@@ -35,7 +38,7 @@ public record Crash(
       String exception,
       @Nullable String event,
       @Nullable StoredObject evidence) {
-    this(attempt, epoch, timeMillis, operator, task, exception, event, evidence, null);
+    this(attempt, epoch, timeMillis, operator, task, exception, event, evidence, null, null);
   }
 
   /** Whether the pipeline has got past it. Later attempts may commit epochs short of its event. */
@@ -45,7 +48,18 @@ public record Crash(
 
   Crash with(@Nullable EventAhead nowAhead) {
     return new Crash(
-        attempt, epoch, timeMillis, operator, task, exception, event, evidence, nowAhead);
+        attempt, epoch, timeMillis, operator, task, exception, event, evidence, nowAhead, firstMillis);
+  }
+
+  /** When its loop began. */
+  public long stuckSince() {
+    return Objects.requireNonNullElse(firstMillis, timeMillis);
+  }
+
+  /** The same, as one of a loop that began then. */
+  public Crash inLoopSince(long millis) {
+    return new Crash(
+        attempt, epoch, timeMillis, operator, task, exception, event, evidence, ahead, millis);
   }
 
   boolean repeats(Crash other) {

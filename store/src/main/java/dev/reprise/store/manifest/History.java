@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -299,5 +300,10 @@ public record History(
     return kept.commitMillis() < millis
         && kept.number() < lastEpoch()
         && epoch(kept.number() + 1).isEmpty();
+  }
+
+  /** When the pipeline first failed on an event that it has yet to get past. */
+  public OptionalLong stuckSince() {
+    return crashes.stream().filter(it -> !it.isOver(lastEpoch)).mapToLong(Crash::stuckSince).min();
   }
 }
