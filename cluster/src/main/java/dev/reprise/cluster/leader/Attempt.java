@@ -666,7 +666,7 @@ final class Attempt {
             failed.event(),
             failed.crash(),
             context.level.get() >= Crash.LEVEL_WITH_AHEAD ? failed.ahead() : null,
- null);
+            null);
     return new Outcome(why, true, crash, forLog);
   }
 

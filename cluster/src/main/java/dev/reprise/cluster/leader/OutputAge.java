@@ -2,7 +2,6 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.PipelineStatus;
-import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.leader;
 
-import java.util.OptionalLong;
 import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
@@ -9,6 +8,7 @@ import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

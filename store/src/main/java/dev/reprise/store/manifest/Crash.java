@@ -24,7 +24,7 @@ public record Crash(
     @Nullable String event,
     @Nullable StoredObject evidence,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventAhead ahead,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long firstMillis) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long firstMillis) {
   /** The feature level from which {@link #ahead} and {@link #firstMillis} are stored. */
   public static final int LEVEL_WITH_AHEAD = 6;
 
@@ -48,7 +48,16 @@ public record Crash(
 
   Crash with(@Nullable EventAhead nowAhead) {
     return new Crash(
-        attempt, epoch, timeMillis, operator, task, exception, event, evidence, nowAhead, firstMillis);
+        attempt,
+        epoch,
+        timeMillis,
+        operator,
+        task,
+        exception,
+        event,
+        evidence,
+        nowAhead,
+        firstMillis);
   }
 
   /** When its loop began. */
