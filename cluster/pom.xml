@@ -34,7 +34,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- The simulation suspends blocking code with the JDK's continuations. -->
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx2g --add-exports java.base/jdk.internal.vm=ALL-UNNAMED</argLine>
+          <argLine>-XX:-SplitIfBlocks --enable-native-access=ALL-UNNAMED -Xmx2g --add-exports java.base/jdk.internal.vm=ALL-UNNAMED</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -119,6 +119,10 @@ build_reprise() {
   done
   rm -rf "$build/plugins"
   cp -r "$from/plugins" "$build/plugins"
+  rehearse
+}
+
+rehearse() {
   cache_classes sql.aot -XX:+UseSerialGC &
   cache_classes aot -XX:+UseSerialGC &
   # With no profiles: code compiled for the rehearsal's pipeline would make others slower for good.
@@ -131,6 +135,7 @@ build_reprise() {
 cache_classes() (
   local cache=$REPRISE_JAR.$1 scratch=$build/rehearsal.$1 jar=$REPRISE_JAR main=StartupTraining
   [[ $1 != sql.aot ]] || jar=$build/reprise-sql.jar main=SqlStartupTraining
+  [[ -z ${only_missing:-} || -d $scratch ]] || exit 0
   rm -rf "$scratch" "$cache"
   # The JDK's scheduler runs its tasks, and can deadlock on loading classes if they outnumber its threads.
   mkdir "$scratch" && cd "$scratch" &&
@@ -138,8 +143,15 @@ cache_classes() (
       -XX:SelfDestructTimer=2 -XX:AOTCacheOutput=cache -cp "$jar" "dev.reprise.cli.$main" \
       "$root/examples/parcel-eta/target/parcel-eta.jar" >>"$build/maven.log" 2>&1 &&
     mv cache "$cache" && rm -rf "$scratch" ||
-    echo "reprise: programs will start slowly, as their rehearsal failed; see $build/maven.log."
+    echo "reprise: programs will start slowly, as their rehearsal failed; see $build/maven.log. It will be tried again."
 )
+
+# A rehearsal that failed has left its folder. It is tried again in the background, by the next command and then once an hour.
+rehearse_if_failed() {
+  local failed=("$build"/rehearsal.*)
+  [[ -d ${failed[0]} && -z $(find "$build/rehearsed" -mmin -60 2>/dev/null) ]] && touch "$build/rehearsed" 2>/dev/null || return 0
+  (lock_descriptor_9 && only_missing=true rehearse 9>&-) 9>"$build/lock" </dev/null &>/dev/null &
+}
 
 # Sets REPRISE_JAR, building the command and the examples unless it is set already.
 ensure_reprise() {
@@ -147,6 +159,7 @@ ensure_reprise() {
   export REPRISE_JAR=$build/reprise.jar
   ensure_built reprise "$REPRISE_JAR" "$root/examples/parcel-eta/target/parcel-eta.jar" \
     "$root/bench/referee/target/reprise-referee.jar"
+  (rehearse_if_failed)
 }
 
 # libraries TARGET: the class path of a module's libraries, which bench/machines pack copies into it.
@@ -161,6 +174,6 @@ benchmark() {
   for jar in "$root"/{bench/runner,bench/referee,fixtures}/target/reprise-*.jar; do
     path+=:$jar
   done
-  exec "$java" -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+  exec "$java" -XX:+UseSerialGC -XX:-SplitIfBlocks --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -Dorg.slf4j.simpleLogger.defaultLogLevel=warn "-Dreprise.home=$root" -cp "$path" "dev.reprise.bench.$1" "${@:2}"
 }

@@ -21,6 +21,7 @@ final class SideProcess {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+DisplayVMOutputToStderr",
           "-XX:-OmitStackTraceInFastThrow",
+          "-XX:-SplitIfBlocks",
           "-Xlog:disable",
           "--sun-misc-unsafe-memory-access=allow",
           "--enable-native-access=ALL-UNNAMED");

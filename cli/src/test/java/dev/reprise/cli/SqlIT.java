@@ -149,6 +149,35 @@ class SqlIT {
   }
 
   @Test
+  void aKeyIsFetchedAsItIsTyped() throws Exception {
+    String key = "{\"price\":10.5,\"device\":\"AQI=\"}";
+    Files.writeString(Files.createDirectory(dir.resolve("t")).resolve("a"), key + "\n");
+    Files.writeString(
+        dir.resolve("t.sql"),
+        """
+        CREATE TABLE t (price DECIMAL(8, 2), device BYTES) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+        CREATE TABLE o (n BIGINT) WITH ('connector' = 'blackhole');
+        INSERT INTO o SELECT COUNT(*) FROM t GROUP BY price, device;
+        """);
+    shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
+    shell.ok("submit", "t.sql", "--name", "t", "--epoch=1h", "--wait");
+
+    assertThat(
+            shell
+                .ok(
+                    "fetch",
+                    "t",
+                    "--operator=o-group",
+                    "--epoch=1",
+                    "--key",
+                    key,
+                    "-o",
+                    "key.bundle")
+                .out())
+        .contains("10.50");
+  }
+
+  @Test
   void aWrongRowBecomesATest() throws Exception {
     shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
     shell.ok("submit", "revenue-bug.sql", "--name", "revenue", "--wait");

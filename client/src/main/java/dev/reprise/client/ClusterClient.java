@@ -5,6 +5,8 @@ import dev.reprise.connect.InputOrder;
 import dev.reprise.connect.source.FileRange;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.graph.ZoneHistory;
+import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
@@ -660,8 +662,10 @@ public final class ClusterClient implements AutoCloseable {
                       false,
                       null)
                   .ask(this);
-          if (own.limits() != null) {
-            limits.put(output.getKey(), own.limits());
+          String its =
+              own.limits() == null ? null : LimitCheck.atLevel(own.limits(), overview().level());
+          if (its != null) {
+            limits.put(output.getKey(), its);
           }
           tenancies.put(output.getKey(), own.tenancy());
         }

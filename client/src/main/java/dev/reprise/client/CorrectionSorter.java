@@ -25,7 +25,8 @@ final class CorrectionSorter {
   }
 
   interface Taker {
-    void take(String output, Message message) throws IOException;
+    /** {@code id} is that of the published line which it corrects, or else its own. */
+    void take(String output, String id, Message message) throws IOException;
   }
 
   private final Places places;
@@ -67,7 +68,8 @@ final class CorrectionSorter {
       count.unknown().merge(output, 1L, Long::sum);
     } else if (isLast && (meaning == KeyMeaning.REPLACE || isNew(correction))) {
       count.keys().merge(output, 1L, Long::sum);
-      taker.take(output, message(correction));
+      String own = correction.path("id").asText().replaceFirst("c$", "");
+      taker.take(output, correction.path("replaces").asText(own), message(correction));
     } else if (isLast && !correction.has("unchanged")) {
       throw LastValues.refusal(
           output,

@@ -10,6 +10,7 @@ import dev.reprise.protocol.Request;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.CorrectedIds;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
@@ -42,6 +43,8 @@ public final class LastValues {
   /** Unlike the repair's own, it has what the sinks say now. */
   private final Plan surveyed;
 
+  private boolean storesIds;
+  private final List<String> objectsOfIds = new ArrayList<>();
   private final Map<String, Route> routes = new TreeMap<>();
 
   /**
@@ -70,13 +73,16 @@ public final class LastValues {
   /**
    * Stores the parts. {@code marksAppends} says whether the corrections tell events from values.
    */
-  Count stage(CorrectionSorter.Places places, boolean marksAppends) throws IOException {
+  Count stage(CorrectionSorter.Places places, boolean marksAppends, int level) throws IOException {
+    storesIds = level >= CorrectedIds.FIRST_LEVEL;
     Count count =
         CorrectionSorter.sort(
             folder,
             places,
-            (output, message) ->
-                routes.computeIfAbsent(output, _ -> routeTo(output, marksAppends)).add(message));
+            (output, id, message) ->
+                routes
+                    .computeIfAbsent(output, _ -> routeTo(output, marksAppends))
+                    .add(id, message));
     for (Route route : routes.values()) {
       route.cut();
     }
@@ -85,6 +91,9 @@ public final class LastValues {
 
   /** Deletes what has been staged, for an upgrade that was never asked for. */
   void discard() throws IOException {
+    for (String name : objectsOfIds) {
+      store.delete(name);
+    }
     for (Route route : routes.values()) {
       for (StagedPart part : route.parts) {
         store.delete(part.object().name());
@@ -147,7 +156,7 @@ public final class LastValues {
     private final Consumer<Message> trial;
     private final @Nullable LimitCheck limits;
     private final ByteWriter lines = new ByteWriter();
-    private long count;
+    private final List<String> ids = new ArrayList<>();
 
     Route(String operator, int number, Plan.Port port) {
       this.operator = operator;
@@ -158,7 +167,7 @@ public final class LastValues {
       limits = stored == null ? null : new LimitCheck(port.target(), port.rows(), stored);
     }
 
-    void add(Message message) throws IOException {
+    void add(String id, Message message) throws IOException {
       try {
         trial.accept(message);
       } catch (BadLine e) {
@@ -171,24 +180,29 @@ public final class LastValues {
         limits.check(message);
       }
       MessageLines.write(MessageLines.NO_OFFSET, message, lines);
-      count++;
+      ids.add(id);
       if (lines.size() >= PART_BYTES) {
         cut();
       }
     }
 
     void cut() throws IOException {
-      if (count == 0) {
+      if (ids.isEmpty()) {
         return;
+      }
+      if (storesIds) {
+        objectsOfIds.add(
+            new CorrectedIds(store, repair.pipeline(), repair.id(), epoch, operator, number)
+                .write(parts.stream().mapToLong(StagedPart::lines).sum(), ids));
       }
       String name =
           Layout.data(
               repair.pipeline(), 0, epoch, Layout.Kind.OUTPUT, UUID.randomUUID().toString());
       StoredObject object = Checked.describe(name, ByteBuffer.wrap(lines.array(), 0, lines.size()));
       store.put(name, ByteBuffer.wrap(lines.array(), 0, lines.size()));
-      parts.add(new StagedPart(port.target(), number, object, count).inShare(0));
+      parts.add(new StagedPart(port.target(), number, object, ids.size()).inShare(0));
       lines.clear();
-      count = 0;
+      ids.clear();
     }
   }
 }

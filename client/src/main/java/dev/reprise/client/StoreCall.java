@@ -51,7 +51,7 @@ public record StoreCall(
       Pattern.compile("pipelines/([^/]+)/(.*)", Pattern.DOTALL);
   private static final Pattern NOTES = Pattern.compile("(manifest|folders|footprints)/");
   private static final Pattern WRITTEN_BY_COMMANDS =
-      Pattern.compile("(code|forks|footprints|tables|left|data/0{10})/");
+      Pattern.compile("(code|forks|footprints|repairs|tables|left|data/0{10})/");
 
   /** Each is the {@link Store}'s method of that name. */
   public enum Method {

@@ -141,7 +141,7 @@ final class Upgrader {
     try (PipelineCode loaded = PipelineCode.load(folder.jar())) {
       Dataflow code = Dataflow.of(loaded.get(), running.parameters());
       var outputs = outputs(running, current.plan(), code);
-      var count = CorrectionSorter.sort(folder.path(), outputs, (_, _) -> {});
+      var count = CorrectionSorter.sort(folder.path(), outputs, (_, _, _) -> {});
       written = new AppliedRepair(client, name, own.getLast().number(), outputs, count);
     }
     return written.count().keys().isEmpty()
@@ -314,7 +314,8 @@ final class Upgrader {
       if (applied != null) {
         lastValues = requireNonNull(repair).lastValues(store, history.lastEpoch() + 1, plan);
         var outputs = outputs(submission, plan, dataflow);
-        var count = lastValues.stage(outputs, dataflow.saysWhereItAppends());
+        var count =
+            lastValues.stage(outputs, dataflow.saysWhereItAppends(), client.overview().level());
         written = new AppliedRepair(client, name, history.lastEpoch() + 1, outputs, count);
       }
       FolderCheck.claim(job, store, url -> forks || !own.surelyInclude(url));

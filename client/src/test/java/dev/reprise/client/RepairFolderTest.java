@@ -85,7 +85,7 @@ class RepairFolderTest {
             "p", JAR, Map.of(), Map.of(), Map.of("out", "rolling://" + dir), 1, List.of());
     var outputs = new RepairedOutputs(null, null, null, submission, PLAN, null, Map.of());
 
-    assertThat(CorrectionSorter.sort(dir, outputs, (_, _) -> {}))
+    assertThat(CorrectionSorter.sort(dir, outputs, (_, _, _) -> {}))
         .isEqualTo(new LastValues.Count(Map.of(), Map.of("out", 1L), Map.of(), Map.of()));
   }
 

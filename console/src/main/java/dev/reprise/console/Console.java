@@ -8,7 +8,10 @@ import dev.reprise.protocol.access.Caller;
 import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.access.Right;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.History;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -21,7 +24,10 @@ public final class Console implements AutoCloseable {
 
   private record Connected(Store store, ClusterClient cluster) {
     List<PipelineStatus> pipelinesOf(Caller caller) throws IOException {
-      return cluster.status().stream().filter(it -> caller.sees(it.name())).toList();
+      return cluster.status().stream()
+          .filter(it -> caller.sees(it.name()))
+          .map(it -> caller.seesRecordsOf(it.name()) ? it : it.withoutRecords())
+          .toList();
     }
   }
 
@@ -129,10 +135,12 @@ public final class Console implements AutoCloseable {
       }
       case "/pipeline" -> {
         PipelineStatus status = to.cluster.status(address.get("name"));
+        History history = Archive.open(to.store, status.name()).history();
+        boolean whole = caller.seesRecordsOf(status.name());
         var page =
             PipelinePage.of(
-                to.store,
-                status,
+                whole ? history : history.withoutRecords(),
+                whole ? status : status.withoutRecords(),
                 status.freshness() == null ? List.of() : to.cluster.trend(status.name()),
                 address.number("to", Long.MAX_VALUE));
         Pages.send(

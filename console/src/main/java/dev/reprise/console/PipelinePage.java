@@ -3,10 +3,7 @@ package dev.reprise.console;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.replay.bundle.Plurals;
-import dev.reprise.replay.stored.Archive;
-import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
-import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +18,7 @@ record PipelinePage(
     Graph graph,
     EpochTimeline timeline) {
   static PipelinePage of(
-      Store store, PipelineStatus status, List<Reply.Trend.Point> trend, long upToEpoch)
-      throws IOException {
-    History history = Archive.open(store, status.name()).history();
+      History history, PipelineStatus status, List<Reply.Trend.Point> trend, long upToEpoch) {
     return new PipelinePage(
         Troubles.state(status),
         "%s an operator on %s, %s%s, %s of captures"

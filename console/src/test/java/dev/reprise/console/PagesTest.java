@@ -99,7 +99,8 @@ class PagesTest {
   private String pipelinePage(String problem, Crash crash, long late) throws IOException {
     var status = status(problem, crash, late);
     var html = new ByteArrayOutputStream();
-    PipelinePage page = PipelinePage.of(store, status, trend, upToEpoch);
+    PipelinePage page =
+        PipelinePage.of(new Manifest(store, status.name()).read(), status, trend, upToEpoch);
     Pages.send(_ -> html, 200, "pipeline", new Pages.Frame("p", "p", true), page);
     return html.toString(UTF_8);
   }

@@ -15,6 +15,7 @@ import java.util.List;
 final class CsvEncoder<T> implements Encoder<T> {
   private final Codec<T> codec;
   private final boolean exact;
+  private final boolean refusesHalves;
   private final char separator;
   private final List<CsvColumn> columns;
   private final ByteWriter encoded = new ByteWriter();
@@ -22,6 +23,7 @@ final class CsvEncoder<T> implements Encoder<T> {
 
   CsvEncoder(Format.Csv format, Codec<T> codec, int rules) {
     this.exact = Rule.ENCODING.isIn(rules);
+    this.refusesHalves = Rule.WHOLE_CHARACTERS.isIn(rules);
     this.codec = codec;
     this.separator = format.separator();
     this.columns = CsvColumn.of(codec, rules, FieldDefaults.NONE);
@@ -58,9 +60,12 @@ final class CsvEncoder<T> implements Encoder<T> {
     out.size(out.size() - 1);
   }
 
-  private static void makeWellFormed(int start, ByteWriter out) {
+  private void makeWellFormed(int start, ByteWriter out) {
     Bytes cell = TextLines.wellFormed(new Bytes(out.array(), start, out.size()));
     if (cell.length() != out.size() - start) {
+      if (refusesHalves) {
+        throw WholeCharacters.refusal("a cell");
+      }
       out.size(start);
       out.write(cell.array(), cell.from(), cell.length());
     }

@@ -6,7 +6,6 @@ import dev.reprise.api.Envelope;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.json.LineWriter;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Rule;
@@ -98,14 +97,6 @@ final class EnvelopeWriter<T> implements LineWriter<T>, Envelope {
     if (text == null) {
       return null;
     }
-    for (int at = 0; exact && at < text.length(); ) {
-      int point = text.codePointAt(at);
-      if (Utf8.isSurrogate(point)) {
-        throw new IllegalArgumentException(
-            "a key or header has half a surrogate pair, which UTF-8 can't hold");
-      }
-      at += Character.charCount(point);
-    }
-    return text.getBytes(UTF_8);
+    return exact ? WholeCharacters.utf8(text, "a key or header") : text.getBytes(UTF_8);
   }
 }

@@ -92,6 +92,8 @@ public final class Formats {
               out.size(out.size() - 1);
             };
           }
+          case Format.Text _ when Rule.WHOLE_CHARACTERS.isIn(rules) ->
+              (value, out) -> out.write(WholeCharacters.utf8((String) value, "a record"));
           case Format.Text _ -> (value, out) -> out.write(((String) value).getBytes(UTF_8));
           case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.forOutput(type), rules);
           case Format.Custom<?> custom -> new CustomFormat<>(custom, type, rules);
@@ -241,7 +243,8 @@ public final class Formats {
   private static <T> LineWriter<T> asJson(Format<?> format, Class<T> type, int rules) {
     LineWriter<T> json = JsonLines.writer(type);
     if (isProtobuf(format) && Rule.ENCODING.isIn(rules)) {
-      return WholeMessages.added(json, type);
+      return WholeMessages.added(
+          Rule.WHOLE_CHARACTERS.isIn(rules) ? WholeCharacters.only(json) : json, type);
     }
     String published = AvroClasses.schemaOf(type);
     if (published == null || format instanceof Format.Json) {

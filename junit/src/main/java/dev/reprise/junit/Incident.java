@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Incident {
   static {
     Logging.quiet();
+    SoundCompiler.ensure();
   }
 
   /** Has the values of parameters that are newer than a bundle. */

@@ -46,6 +46,7 @@ public final class TestPipeline implements AutoCloseable {
   /** {@code code} is asked for a new definition whenever a task starts, as in production. */
   public static TestPipeline of(Supplier<PipelineDefinition> code) {
     Logging.quiet();
+    SoundCompiler.ensure();
     return new TestPipeline(code);
   }
 

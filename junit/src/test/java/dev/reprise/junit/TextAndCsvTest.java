@@ -115,14 +115,12 @@ class TextAndCsvTest {
   }
 
   @Test
-  void halfOfASurrogatePairLeavesCsvInUtf8() {
-    try (var test = copying(Flags.class, Format.json(), Format.csv())) {
-      assertThat(test.send("in", new Flags('\uD83D', Optional.of('\uD7FF'))).lines("out"))
-          .containsExactly("?,\uD7FF");
-    }
+  void halfOfASurrogatePairFailsItsEventInCsv() {
     try (var test = copying(Sale.class, Format.json(), Format.csv())) {
-      assertThat(test.send("in", new Sale(1, "\uD83D\uDE00,\uD83D")).lines("out"))
-          .containsExactly("1,\"\uD83D\uDE00,?\"");
+      assertThat(test.send("in", new Sale(1, "\uD83D\uDE00\uD7FF")).lines("out"))
+          .containsExactly("1,\uD83D\uDE00\uD7FF");
+      assertThatThrownBy(() -> test.send("in", new Sale(2, "\uD83D")).run())
+          .hasMessageContaining("half a surrogate pair");
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.reprise.protocol;
 
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A client's request that has not been answered yet. */
 public final class OpenRequest {
@@ -10,12 +10,12 @@ public final class OpenRequest {
   private final Context context;
   private final Member client;
   private final ControlMessage.Ask ask;
-  private final Predicate<String> visible;
+  private final UnaryOperator<Reply> visible;
   private final long askedAt;
   private final long askedAtWall;
 
   public OpenRequest(
-      Context context, Member client, ControlMessage.Ask ask, Predicate<String> visible) {
+      Context context, Member client, ControlMessage.Ask ask, UnaryOperator<Reply> visible) {
     this.visible = visible;
     this.context = context;
     this.client = client;
@@ -41,9 +41,6 @@ public final class OpenRequest {
   }
 
   public void answer(Reply reply) {
-    context.env.send(
-        client,
-        new ControlMessage.Answer(
-            ask.id(), reply instanceof Reply.Cluster all ? all.withOnly(visible) : reply));
+    context.env.send(client, new ControlMessage.Answer(ask.id(), visible.apply(reply)));
   }
 }

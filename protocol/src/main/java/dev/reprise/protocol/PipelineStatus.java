@@ -5,6 +5,7 @@ import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.QuotedRecords;
 import dev.reprise.store.manifest.Setbacks;
 import dev.reprise.store.manifest.Submission;
 import java.util.List;
@@ -103,6 +104,41 @@ public record PipelineStatus(
         null,
         null,
         false);
+  }
+
+  /** For a caller who may not read its captures. */
+  public PipelineStatus withoutRecords() {
+    return new PipelineStatus(
+        name,
+        state,
+        leader,
+        nodes,
+        parallelism,
+        attempt,
+        epoch,
+        published,
+        events,
+        operators,
+        inputPerSecond,
+        sourceRecords,
+        lateRecords,
+        droppedTimers,
+        listed,
+        gaps,
+        pending,
+        shed,
+        captureBytes,
+        pace,
+        holds,
+        samples.stream().map(Sampling.Result::withoutRecords).toList(),
+        behind,
+        capacity,
+        setbacks.withoutRecords(),
+        problem == null ? null : QuotedRecords.cutFrom(problem),
+        crash == null ? null : crash.withoutRecords(),
+        freshness,
+        submission,
+        delayed);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.reprise.protocol;
 
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.QuotedRecords;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,19 @@ public interface Sampling {
       long epoch,
       int task,
       @Nullable String divergence,
-      @Nullable String skipped) {}
+      @Nullable String skipped) {
+    Result withoutRecords() {
+      return new Result(
+          operator,
+          samples,
+          events,
+          diverged,
+          epoch,
+          task,
+          divergence == null ? null : QuotedRecords.HIDDEN,
+          skipped == null ? null : QuotedRecords.HIDDEN);
+    }
+  }
 
   /** Says that a pipeline's history has moved on. */
   void offer(String pipeline, History history);

@@ -30,11 +30,23 @@ public record ColumnLimit(
     /** A string's code points are within the bounds, and none is NUL or half a surrogate pair. */
     CHARACTERS,
     /** A partition's folder can be named for the value. */
-    FOLDER_NAME
+    FOLDER_NAME,
+
+    /** A string has no half of a surrogate pair. It holds from feature level 6 on. */
+    UTF_8
   }
 
   public static ColumnLimit notNull(List<String> path) {
     return new ColumnLimit(path, Measure.NOT_NULL, BigDecimal.ZERO, BigDecimal.ZERO, "NOT NULL");
+  }
+
+  public static ColumnLimit utf8(List<String> path) {
+    return new ColumnLimit(
+        path,
+        Measure.UTF_8,
+        BigDecimal.ZERO,
+        BigDecimal.ZERO,
+        "UTF-8, with no half of a surrogate pair");
   }
 
   public static ColumnLimit folderName(String column) {

@@ -106,6 +106,11 @@ public final class TraceCommand extends PipelineCommand {
     Lineage lineage =
         remote.trace(
             new Selection.Chain(start, epochs, Selection.Chain.Width.LINE), new ProgressNotes());
+    if (!lineage.id().equals(start.strip())) {
+      Terminal.note(
+          "A repair wrote %s to correct %s, which came about like this."
+              .formatted(start, lineage.id()));
+    }
     Terminal.print(format.of(lineage));
     suggest(lineage.notes(), lineage.id() + (epochs == null ? "" : " --epochs " + epochs));
     return Exit.OK;

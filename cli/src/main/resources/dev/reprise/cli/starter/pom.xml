@@ -58,7 +58,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>-XX:-SplitIfBlocks --enable-native-access=ALL-UNNAMED</argLine>
         </configuration>
       </plugin>
       <!-- Puts any library that you add into the jar. -->

@@ -24,7 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +80,7 @@ public final class ControlPlane {
       return;
     }
     switch (message) {
-      case ControlMessage.Ask ask -> ask(from, ask, _ -> true);
+      case ControlMessage.Ask ask -> ask(from, ask, UnaryOperator.identity());
       case Heartbeat beat -> {
         if (controller != null) {
           controller.receive(from, beat);
@@ -113,8 +113,10 @@ public final class ControlPlane {
     }
   }
 
-  /** Takes a request that has been allowed. Its answer names only the {@code visible} pipelines. */
-  public void ask(Member client, ControlMessage.Ask ask, Predicate<String> visible) {
+  /**
+   * Takes a request that has been allowed. Its answer has only the part that is {@code visible}.
+   */
+  public void ask(Member client, ControlMessage.Ask ask, UnaryOperator<Reply> visible) {
     if (!stopped) {
       parked.add(new OpenRequest(context, client, ask, visible));
       dispatch();

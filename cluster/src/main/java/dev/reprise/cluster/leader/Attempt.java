@@ -24,6 +24,7 @@ import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.QuotedRecords;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
@@ -645,8 +646,12 @@ final class Attempt {
     }
     UnaryOperator<String> sentence =
         text ->
-            "%s[%d] failed: %s"
-                .formatted(failed.operator(), failed.task(), text.lines().findFirst().orElse(""));
+            "%s[%d%s%s"
+                .formatted(
+                    failed.operator(),
+                    failed.task(),
+                    QuotedRecords.TASK_FAILED,
+                    text.lines().findFirst().orElse(""));
     String why = sentence.apply(exception);
     String forLog =
         sentence.apply(

@@ -8,6 +8,7 @@ import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.QuotedRecords;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,7 +55,7 @@ final class OutputPublisher {
     this.guard = guard;
     this.output = output;
     delivery = new EpochDelivery(context, manifest, guard, output);
-    job = new BlockingJob(context, "publish its output", LONGEST_PAUSE_MILLIS, wake);
+    job = new BlockingJob(context, QuotedRecords.PUBLISH, LONGEST_PAUSE_MILLIS, wake);
     sinks = new OutputSinks(context.env);
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,10 @@ final class Sweeper {
   private long trimTo;
   private long trimToAt;
   private long trimmed;
+
+  /** False once no rewrite of a pack that began before the last purge can still land. */
+  private boolean watchesRewrites = true;
+
   private boolean sweptSpent;
 
   Sweeper(Context context, Manifest manifest, RestoreGuard guard, Runnable wake) {
@@ -114,10 +119,14 @@ final class Sweeper {
       long now = guard.agingMillis(history);
       erasures.run(
           () -> {
-            PackEraser.erase(store, manifest, history, now);
-            return history.change();
+            var eraser = new PackEraser(store, manifest, history, now);
+            eraser.erase();
+            return eraser.eraseLateWrites();
           },
-          change -> erased.put(purge, new Erased(change, context.now())));
+          open -> {
+            erased.put(purge, new Erased(history.change(), context.now()));
+            watchesRewrites = open;
+          });
     }
     return false;
   }
@@ -240,6 +249,9 @@ final class Sweeper {
         new Collector(store, manifest, context.env.threads(), history, guard.agingMillis(history));
     long boundary = trimDue() ? trimTo : history.ended() ? trimmed : 0;
     boolean spent = isSpent(history);
+    var eraser = new PackEraser(store, manifest, history, guard.agingMillis(history));
+    var watches = new AtomicBoolean(watchesRewrites && history.lastEviction() > 0);
+    boolean scrubs = trimmed < history.lastEviction();
     Set<Long> done = collected;
     Set<String> unusedJars = new TreeSet<>(jars);
     history.versions().forEach(version -> unusedJars.remove(version.submission().code().name()));
@@ -253,6 +265,10 @@ final class Sweeper {
           if (boundary > 0) {
             manifest.trim(boundary, history);
           }
+          if (boundary > 0 && scrubs) {
+            manifest.dropCrashes(boundary, history);
+          }
+          watches.set(watches.get() && eraser.eraseLateWrites());
           if (spent) {
             Forgetting.deleteCodeAndNotes(store, manifest, history);
           }
@@ -265,6 +281,7 @@ final class Sweeper {
           sweptChange = history.change();
           collected = new TreeSet<>(epochs);
           sweptPublished = history.published();
+          watchesRewrites = watches.get();
           sweptSpent = spent;
           jars.removeAll(unusedJars);
           trimmed = Math.max(trimmed, boundary);

@@ -221,7 +221,7 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   private void admit(Visitor client, ControlMessage.Ask ask) {
     try {
       Caller caller = gatekeeper.admit(client, List.of(Need.of(ask.request())));
-      tell(plane -> plane.ask(client.member(), ask, caller::sees));
+      tell(plane -> plane.ask(client.member(), ask, caller::visiblePartOf));
     } catch (IOException e) {
       String why = String.valueOf(e.getMessage());
       transmit(

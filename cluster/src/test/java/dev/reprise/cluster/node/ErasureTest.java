@@ -6,9 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.ClusterStore;
 import dev.reprise.client.Job;
 import dev.reprise.cluster.pipelines.Cards;
 import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.protocol.access.Keyring;
+import dev.reprise.protocol.access.RoleGrant;
 import dev.reprise.store.Checked;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -23,6 +27,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -35,6 +40,8 @@ import org.junit.jupiter.api.parallel.Isolated;
 class ErasureTest {
   private static final String CARD = "zq7Xk2Vw9Jp4Ty6B";
 
+  private static final String KEPT_CARD = "Hm3Rd8Nc5Ls1Fg0W";
+
   @TempDir Path dir;
   private int sent;
 
@@ -45,7 +52,7 @@ class ErasureTest {
           cluster,
           IntStream.range(0, 20).mapToObj(it -> line(it, it == 1 ? CARD : "other")).toList());
       awaitOutput(cluster);
-      assertThat(filesWithTheCard()).anyMatch(it -> it.contains("STATE"));
+      assertThat(filesWith(CARD)).anyMatch(it -> it.contains("STATE"));
       var first = TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots());
       eventually(() -> {
         send(List.of(line(1, "card " + sent)));
@@ -59,7 +66,7 @@ class ErasureTest {
 
       cluster.client.purge("p", Instant.EPOCH, Instant.now());
 
-      assertThat(filesWithTheCard()).isEmpty();
+      assertThat(filesWith(CARD)).noneMatch(it -> Path.of(it).startsWith(dir.resolve("store")));
       for (var run : TaskSnapshot.runs(new Manifest(cluster.store, "p").read().snapshots())) {
         assertThat(Checked.read(cluster.store, run)).isNotEmpty();
       }
@@ -84,6 +91,72 @@ class ErasureTest {
         .contains("Cards.java", "no such customer")
         .contains("IllegalStateException")
         .doesNotContain(CARD);
+  }
+
+  /** Each seed is a pipeline, with markers in a field that is not read, in state and in a crash. */
+  @Test
+  void noMarkerReachesTheRoleStatusOrOutlivesItsPurge() throws Exception {
+    PrintStream err = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    List<String> names =
+        IntStream.range(0, Integer.getInteger("seeds", 3)).mapToObj(it -> "p" + it).toList();
+    try (var cluster = new TestCluster(dir, 2)) {
+      String token =
+          new Keyring(cluster.store).create("watcher", List.of(RoleGrant.parse("status"))).text();
+      try (var remote = new ClusterStore("reprise://" + cluster.nodes.getFirst().member(), token);
+          var watcher = ClusterClient.connect(remote)) {
+        for (String name : names) {
+          runToACrash(cluster, name, new SplittableRandom(names.indexOf(name)));
+          assertThat(watcher.status(name).toString())
+              .contains("Exception")
+              .doesNotContain(CARD, KEPT_CARD);
+          cluster.client.cancel(name);
+        }
+      }
+      assertThat(filesWith(CARD)).isNotEmpty();
+
+      for (String name : names) {
+        cluster.client.purge(name, Instant.EPOCH, Instant.now());
+      }
+      eventually(() -> filesWith(CARD).isEmpty());
+      for (String name : names) {
+        cluster.client.forget(name);
+      }
+      eventually(() -> filesWith(KEPT_CARD).isEmpty());
+    } finally {
+      System.setErr(err);
+    }
+    assertThat(log.toString(UTF_8)).doesNotContain(CARD, KEPT_CARD);
+  }
+
+  private void runToACrash(TestCluster cluster, String name, SplittableRandom random)
+      throws Exception {
+    Path in =
+        Files.createFile(Files.createDirectories(dir.resolve("in").resolve(name)).resolve("a"));
+    cluster.client.submit(
+        new Job(
+            name,
+            PipelineJar.of(dir, Cards.class),
+            Map.of(),
+            Map.of("in", in.getParent() + "?follow=true"),
+            Map.of("out", cluster.outputFolder(name).toString()),
+            1 + random.nextInt(4),
+            Duration.ofMillis(100 + random.nextInt(400)),
+            null));
+    List<String> lines = new ArrayList<>();
+    for (int round = random.nextInt(1, 4); round > 0; round--) {
+      List<String> more =
+          random
+              .ints(random.nextInt(1, 20), 0, 30)
+              .mapToObj(it -> line(it, KEPT_CARD + it).replace("}", ",\"note\":\"" + CARD + "\"}"))
+              .toList();
+      lines.addAll(more);
+      Files.write(in, more, APPEND);
+      eventually(() -> cluster.output(name).size() == lines.size());
+    }
+    Files.write(in, List.of(line(-1, CARD)), APPEND);
+    eventually(() -> cluster.client.status(name).setbacks().toString().contains(CARD));
   }
 
   private void submit(TestCluster cluster, List<String> lines) throws Exception {
@@ -114,11 +187,12 @@ class ErasureTest {
     eventually(() -> cluster.output("p").size() == sent);
   }
 
-  private List<String> filesWithTheCard() throws IOException {
+  private List<String> filesWith(String marker) throws IOException {
     List<String> found = new ArrayList<>();
-    for (Path file : TestCluster.filesUnder(dir.resolve("store"))) {
+    for (Path file : TestCluster.filesUnder(dir)) {
       try {
-        if (Files.readString(file, ISO_8859_1).contains(CARD)) {
+        if (!file.startsWith(dir.resolve("in"))
+            && Files.readString(file, ISO_8859_1).contains(marker)) {
           found.add(file.toString());
         }
       } catch (NoSuchFileException _) {

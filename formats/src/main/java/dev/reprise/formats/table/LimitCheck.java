@@ -11,7 +11,9 @@ import dev.reprise.api.connect.TableRow;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.data.record.Rule;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.OutputRows;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a staged line that its sink could never write. One thread owns each instance. */
@@ -144,6 +147,17 @@ public final class LimitCheck {
     }
   }
 
+  /**
+   * The stored limits that every node of a cluster at that feature level knows, or null if none.
+   */
+  public static @Nullable String atLevel(String stored, int level) throws IOException {
+    return toStore(
+        Stream.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class))
+            .filter(it ->
+                it.measure() != ColumnLimit.Measure.UTF_8 || Rule.WHOLE_CHARACTERS.isIn(level))
+            .toList());
+  }
+
   private void checkValue(ColumnLimit limit, @Nullable Object value) {
     if (!fits(limit, value)) {
       throw new IllegalArgumentException(
@@ -155,6 +169,8 @@ public final class LimitCheck {
   private static boolean fits(ColumnLimit limit, @Nullable Object value) {
     return switch (limit.measure()) {
       case NOT_NULL -> value != null;
+      case UTF_8 ->
+          !(value instanceof String text) || text.codePoints().noneMatch(Utf8::isSurrogate);
       case FOLDER_NAME -> PartitionPath.canName(limit.path().getFirst(), value);
       case CHARACTERS ->
           !(value instanceof String text)

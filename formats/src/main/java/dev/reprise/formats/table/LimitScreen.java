@@ -106,6 +106,7 @@ interface LimitScreen {
       case FLOAT, DOUBLE -> (json, at) -> plainScalar(json, at, DIGITS_IN_FLOAT_RANGE);
       case SECONDS -> time(year(limit.above()) + 2, year(limit.below()) - 2);
       case CHARACTERS -> text(limit.above().signum() < 0 ? limit.below().longValue() - 1 : -1);
+      case UTF_8 -> text(Long.MAX_VALUE);
       case FOLDER_NAME -> {
         int most = PartitionPath.bytesThatFit(limit.path().getFirst());
         LimitScreen text = text(most);

@@ -159,7 +159,7 @@ public final class PipelineRun implements Closeable {
     this.jars = new Jars(scratch);
     this.lines = lines;
     this.progress = progress;
-    this.answers = new RecordedAnswers(candidate.answers, this::tablesOf);
+    this.answers = new RecordedAnswers(candidate.answers, this::tablesOf, scratch);
   }
 
   /**
@@ -553,7 +553,8 @@ public final class PipelineRun implements Closeable {
     halt();
     threads.close();
     closeTasks();
-    try (jars) {
+    try (jars;
+        answers) {
       closeCode();
     }
   }

@@ -2,34 +2,21 @@ package dev.reprise.history.flow;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
-import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.record.Keys;
 import dev.reprise.engine.graph.LookupOrigin;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.ChangedLookups;
-import dev.reprise.replay.bundle.Frame;
-import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.Scratch;
 import dev.reprise.replay.stored.Archive;
-import dev.reprise.replay.stored.Capture;
-import dev.reprise.replay.stored.StepReader;
-import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.ref.SoftReference;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,27 +29,21 @@ import org.jspecify.annotations.Nullable;
  * it is the answer that another event got, unless that changed between the last such event and the
  * next.
  */
-final class RecordedAnswers {
+final class RecordedAnswers implements AutoCloseable {
   private final Answers given;
   private final LookupTables tables;
   private final NavigableMap<Long, Epoch> epochs = new ConcurrentSkipListMap<>();
   private final AtomicLong borrowed = new AtomicLong();
 
-  /** An epoch's answers to each question, by the clock. They are read only if some are needed. */
-  private final Map<Long, SoftReference<Map<Question, NavigableMap<Long, Answer>>>> read =
-      new HashMap<>();
-
-  /**
-   * By epoch, the sorted hashes of its questions, so that it is read again only if it may have one.
-   */
-  private final Map<Long, int[]> hashes = new ConcurrentHashMap<>();
+  private final AnswerIndex index;
 
   /** The answers that were borrowed while no later one was known. */
   private final Map<Question, Answer> unconfirmed = new ConcurrentHashMap<>();
 
   private @Nullable Archive archive;
 
-  RecordedAnswers(Answers given, LookupTables.Finder finder) {
+  RecordedAnswers(Answers given, LookupTables.Finder finder, Scratch scratch) {
+    this.index = new AnswerIndex(scratch);
     this.tables = new LookupTables(finder);
     this.given = given;
   }
@@ -93,7 +74,7 @@ final class RecordedAnswers {
    */
   void confirm(List<Epoch> later) {
     for (var open : Map.copyOf(unconfirmed).entrySet()) {
-      Answer after = nearest(open.getKey(), later, NavigableMap::firstEntry);
+      Answer after = nearest(open.getKey(), later, Long.MIN_VALUE, true);
       if (after != null && !after.body().equals(open.getValue().body())) {
         throw new CodeStopped(
             "before epoch %s, this code asks %s, but %s. Give the answer with --answers FILE"
@@ -133,10 +114,8 @@ final class RecordedAnswers {
       return supplied;
     }
     Answer before =
-        nearest(
-            question, epochs.headMap(epoch, true).reversed().values(), it -> it.floorEntry(clock));
-    Answer after =
-        nearest(question, epochs.tailMap(epoch, true).values(), it -> it.ceilingEntry(clock));
+        nearest(question, epochs.headMap(epoch, true).reversed().values(), clock, false);
+    Answer after = nearest(question, epochs.tailMap(epoch, true).values(), clock, true);
     Answer nearest = before == null ? after : before;
     String lacking = nearest == null ? null : missing.apply(nearest);
     if (lacking != null) {
@@ -160,89 +139,18 @@ final class RecordedAnswers {
   }
 
   private @Nullable Answer nearest(
-      Question question,
-      Collection<Epoch> inOrder,
-      Function<NavigableMap<Long, Answer>, Map.@Nullable Entry<Long, Answer>> pick) {
-    for (Epoch epoch : inOrder) {
-      NavigableMap<Long, Answer> answers =
-          mayHave(epoch, question) && !tables.movedSince(epoch).contains(question.lookup())
-              ? answersIn(epoch, question)
-              : null;
-      Map.Entry<Long, Answer> found = answers == null ? null : pick.apply(answers);
-      if (found != null) {
-        return found.getValue();
-      }
+      Question question, Collection<Epoch> inOrder, long clock, boolean later) {
+    List<Epoch> usable =
+        inOrder.stream().filter(it -> !tables.movedSince(it).contains(question.lookup())).toList();
+    try {
+      return index.nearest(requireNonNull(archive), question, usable, clock, later);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return null;
   }
 
-  private boolean mayHave(Epoch epoch, Question question) {
-    int[] known = hashes.get(epoch.number());
-    return known == null || Arrays.binarySearch(known, hash(question)) >= 0;
-  }
-
-  private static int hash(Question question) {
-    Bytes json = question.json();
-    return Long.hashCode(Keys.hash(json.array(), json.from(), json.length()));
-  }
-
-  private synchronized @Nullable NavigableMap<Long, Answer> answersIn(
-      Epoch epoch, Question question) {
-    if (!mayHave(epoch, question)) {
-      return null; // Another task read the epoch while this one waited.
-    }
-    var kept = read.get(epoch.number());
-    Map<Question, NavigableMap<Long, Answer>> answers = kept == null ? null : kept.get();
-    if (answers == null) {
-      try {
-        answers = load(Capture.logsOnly(requireNonNull(archive), epoch));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      // One question can search every epoch. Keeping them all would fill the heap, and the JVM
-      // collects it over and over before it clears a soft reference.
-      if (answers.containsKey(question) || hashes.containsKey(epoch.number())) {
-        read.put(epoch.number(), new SoftReference<>(answers));
-      }
-      hashes.put(
-          epoch.number(),
-          answers.keySet().stream().mapToInt(RecordedAnswers::hash).sorted().toArray());
-    }
-    return answers.get(question);
-  }
-
-  private static Map<Question, NavigableMap<Long, Answer>> load(Capture capture)
-      throws IOException {
-    Map<Question, NavigableMap<Long, Answer>> answers = new HashMap<>();
-    List<Plan.Task> tasks =
-        capture.plan().tasks().stream()
-            .filter(it -> capture.epoch().operators().contains(it.operator().name()))
-            .toList();
-    for (var all : Parallel.map(Thread::startVirtualThread, tasks, it -> asked(capture, it))) {
-      for (OutsideReadings readings : all) {
-        for (OutsideReadings.Asked asked : readings.asked()) {
-          if (asked.answer().outcome() == OutsideReadings.Outcome.ANSWERED) {
-            answers
-                .computeIfAbsent(asked.question(), _ -> new TreeMap<>())
-                .put(readings.clock(), asked.answer());
-          }
-        }
-      }
-    }
-    return answers;
-  }
-
-  private static List<OutsideReadings> asked(Capture capture, Plan.Task task) throws IOException {
-    List<OutsideReadings> found = new ArrayList<>();
-    var log = new StepReader(capture, task);
-    for (Frame frame; (frame = log.next()) != null; ) {
-      if (frame instanceof Step step) {
-        OutsideReadings readings = OutsideReadings.decode(step.result().readings());
-        if (!readings.asked().isEmpty()) {
-          found.add(readings);
-        }
-      }
-    }
-    return found;
+  @Override
+  public void close() {
+    index.close();
   }
 }

@@ -1,5 +1,9 @@
 package dev.reprise.incident.fetch;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogReader;
@@ -12,6 +16,7 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.bundle.Step;
@@ -20,6 +25,7 @@ import dev.reprise.replay.describe.UnsignedMarks;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.DroppedBytes;
+import dev.reprise.replay.stored.SliceReader;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.replay.stored.TouchedKeys;
 import dev.reprise.state.Cell;
@@ -35,9 +41,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Cuts self-contained bundles out of a pipeline's captures. */
 public final class BundleFetcher {
@@ -112,8 +119,15 @@ public final class BundleFetcher {
             task(captures(task.operator(), task.firstEpoch(), task.lastEpoch()), task.index());
         case Selection.Key key ->
             key(captures(key.operator(), key.firstEpoch(), key.lastEpoch()), key.key());
-        case Selection.Output output -> output(OutputId.parse(output.id()));
-        case Selection.Chain chain -> ChainFetch.fetch(archive, chain, file, progress);
+        case Selection.Output output ->
+            output(OutputId.parse(RepairedLines.original(archive, output.id())));
+        case Selection.Chain chain ->
+            ChainFetch.fetch(
+                archive,
+                new Selection.Chain(
+                    RepairedLines.original(archive, chain.id()), chain.epochs(), chain.width()),
+                file,
+                progress);
         case Selection.Crash _ -> crash();
       };
     } catch (NoSuchFileException e) {
@@ -188,16 +202,35 @@ public final class BundleFetcher {
         SchemaJson.encode(
             UnsignedMarks.of(captures.getFirst().plan().operators()).parse(schema), typed);
     var slices = new SliceFetch(archive.pipeline(), operator, captures, progress);
-    byte[] withItsQuotes =
-        new TypedKey(typed).in(captures.getFirst().plan().operator(operator)).getLast();
     try {
       return slices.key(key, null, file);
     } catch (CannotVerify noEvents) {
-      if (Arrays.equals(key, withItsQuotes)) {
-        throw noEvents;
-      }
-      return slices.key(withItsQuotes, null, file);
+      return slices.key(storedForm(captures, typed).orElseThrow(() -> noEvents), null, file);
     }
+  }
+
+  /** The first of a typed key's forms that has an event. */
+  private Optional<byte[]> storedForm(List<Capture> captures, String typed) throws IOException {
+    List<byte[]> forms = new TypedKey(typed).formsIn(captures.getFirst().plan().operator(operator));
+    for (Capture capture : forms.size() > 1 ? captures : List.<Capture>of()) {
+      var byTask =
+          forms.stream()
+              .collect(
+                  groupingBy(
+                      it -> capture.owner(operator, it),
+                      LinkedHashMap::new,
+                      mapping(Bytes::of, toSet())));
+      for (var own : byTask.entrySet()) {
+        var reader = new SliceReader(capture, own.getKey());
+        for (int segment : reader.candidates(own.getValue())) {
+          List<Event> events = reader.ofKeys(segment, own.getValue()).events();
+          if (!events.isEmpty()) {
+            return Optional.of(events.getFirst().key().toArray());
+          }
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private Contents output(OutputId id) throws IOException, CannotVerify {

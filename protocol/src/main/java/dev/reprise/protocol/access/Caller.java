@@ -1,5 +1,7 @@
 package dev.reprise.protocol.access;
 
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +23,10 @@ public record Caller(String name, List<RoleGrant> grants, boolean holdsSecret) {
     return may(Need.over(pipeline, Right.SEE_STATUS, ""));
   }
 
+  public boolean seesRecordsOf(String pipeline) {
+    return may(Need.over(pipeline, Right.READ_CAPTURES, ""));
+  }
+
   /** Why it may not. */
   public String refusal(Need need) {
     String pipeline = need.pipeline();
@@ -34,5 +40,14 @@ public record Caller(String name, List<RoleGrant> grants, boolean holdsSecret) {
     String needed = roles.isEmpty() ? "the cluster's secret" : "the role " + roles + over;
     return "the token of %s, with the roles %s, may not %s: that needs %s"
         .formatted(name, grants, need.action(), needed);
+  }
+
+  public Reply visiblePartOf(Reply reply) {
+    return switch (reply) {
+      case Reply.Cluster all -> all.withOnly(this::sees);
+      case Reply.Done(PipelineStatus status) when !seesRecordsOf(status.name()) ->
+          new Reply.Done(status.withoutRecords());
+      default -> reply;
+    };
   }
 }

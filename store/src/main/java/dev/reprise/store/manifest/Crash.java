@@ -46,6 +46,19 @@ public record Crash(
     return epoch <= lastEpoch && ahead == null;
   }
 
+  public Crash withoutRecords() {
+    return new Crash(
+        attempt,
+        epoch,
+        timeMillis,
+        operator,
+        task,
+        QuotedRecords.classOf(exception),
+        null,
+        evidence,
+        ahead);
+  }
+
   Crash with(@Nullable EventAhead nowAhead) {
     return new Crash(
         attempt,

@@ -306,4 +306,9 @@ public record History(
   public OptionalLong stuckSince() {
     return crashes.stream().filter(it -> !it.isOver(lastEpoch)).mapToLong(Crash::stuckSince).min();
   }
+
+  /** For showing to somebody who may see no record. */
+  public History withoutRecords() {
+    return new HistoryFold(this).withoutRecords();
+  }
 }

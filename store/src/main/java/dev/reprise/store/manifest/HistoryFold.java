@@ -437,4 +437,10 @@ final class HistoryFold {
       throw new IllegalStateException("manifest change " + (change + 1) + " " + otherwise);
     }
   }
+
+  History withoutRecords() {
+    crashes.replaceAll(Crash::withoutRecords);
+    setbacks = setbacks.withoutRecords();
+    return history();
+  }
 }

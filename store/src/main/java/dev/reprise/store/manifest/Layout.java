@@ -165,4 +165,14 @@ public final class Layout {
     String digits = Long.toString(number);
     return "0".repeat(DIGITS - digits.length()) + digits;
   }
+
+  /** The folder of the notes that each name a pack which a leader has begun to write again. */
+  public static String erasures(String pipeline) {
+    return pipeline(pipeline) + "erasures/";
+  }
+
+  /** The folder of a pipeline's {@link CorrectedIds}. */
+  public static String repairs(String pipeline) {
+    return pipeline(pipeline) + "repairs/";
+  }
 }

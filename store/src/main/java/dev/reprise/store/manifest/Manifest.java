@@ -10,8 +10,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -348,6 +351,34 @@ public final class Manifest {
     for (String name : unused) {
       if (takeovers.contains(numberOf(name))) {
         store.delete(name);
+      }
+    }
+  }
+
+  /**
+   * Takes crashes, and the restarts that quote them, out of the changes that a trim to {@code
+   * boundary} has kept for their epochs. Release 0.5.0 wrote them together. Nobody folds those
+   * changes any more, and to a stalled writer one that has been rewritten is as good as deleted.
+   */
+  public void dropCrashes(long boundary, History latest) throws IOException {
+    NavigableMap<Long, Long> attempts = new TreeMap<>(Map.of(0L, 0L, Long.MAX_VALUE, -1L));
+    latest.epochs().stream()
+        .filter(it -> it.commitChange() != 0)
+        .forEach(it -> attempts.put(it.commitChange(), it.attempt()));
+    for (long number : changesUsed(latest).filter(it -> it <= boundary).distinct().toArray()) {
+      if (attempts.lowerEntry(number).getValue().equals(attempts.higherEntry(number).getValue())) {
+        continue;
+      }
+      try {
+        Change was = read(changeName(number), Change.class);
+        List<Entry> left = was.entries().stream().filter(it -> !QuotedRecords.mayBeIn(it)).toList();
+        if (left.size() < was.entries().size()) {
+          store.put(
+              changeName(number),
+              ByteBuffer.wrap(level.seal(new Change(number, was.fence(), was.timeMillis(), left))));
+        }
+      } catch (NoSuchFileException _) {
+        // It lay between two commits, or a later leader has trimmed it.
       }
     }
   }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,15 @@ public record RepairedState(
   /** For people. The epoch that is restored from it has this in its reason. */
   public String name() {
     return "the repair %s of epochs %s to %s".formatted(id, firstEpoch, lastEpoch);
+  }
+
+  /** The id of the repair that an epoch was restored from, if it was. */
+  public static Optional<String> idIn(Epoch epoch) {
+    String start = Epoch.RESTORED + "the repair ";
+    return epoch.gaps().values().stream()
+        .filter(it -> it.startsWith(start))
+        .map(it -> it.substring(start.length()).split(" ", 2)[0])
+        .findFirst();
   }
 
   /** The epochs that upgrades have restored from it, which follow its last one. */

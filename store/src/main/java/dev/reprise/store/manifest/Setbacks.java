@@ -47,6 +47,14 @@ public record Setbacks(
     return listing(last(count, restarts), last(count, spells));
   }
 
+  public Setbacks withoutRecords() {
+    return listing(
+        restarts.stream()
+            .map(it -> new Restart(it.attempt, it.timeMillis, QuotedRecords.cutFrom(it.reason)))
+            .toList(),
+        spells);
+  }
+
   /** After the start of an attempt, which is no restart if it is the first. */
   Setbacks started(@Nullable Restart restart) {
     return restart == null

@@ -2,7 +2,6 @@ package dev.reprise.store.upload;
 
 import dev.reprise.store.Checked;
 import dev.reprise.store.StoredObject;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,12 +38,13 @@ public final class Pack {
     return piece;
   }
 
-  /** A pack's bytes with these pieces, which are checked, and with zeros in place of all others. */
-  public static byte[] withOnly(List<StoredObject> pieces, byte[] whole) throws IOException {
+  /** A pack's bytes with these pieces, and with zeros in place of all others. */
+  public static byte[] withOnly(List<StoredObject> pieces, byte[] whole) {
     byte[] needed = new byte[whole.length];
     for (StoredObject piece : pieces) {
-      byte[] bytes = Checked.cut(piece, whole, 0);
-      System.arraycopy(bytes, 0, needed, (int) piece.start(), bytes.length);
+      int from = Math.clamp(piece.start(), 0, whole.length);
+      System.arraycopy(
+          whole, from, needed, from, Math.clamp(piece.end(), from, whole.length) - from);
     }
     return needed;
   }

@@ -47,6 +47,26 @@ class ManifestTest {
   }
 
   @Test
+  void aCrashThatSharesAChangeWithAnEpochCanBeTakenOut() throws IOException {
+    append(commit(1, 1));
+    append(
+        list(1),
+        new Entry.Crashed(new Crash(1, 2, 1_000, "read", 0, "bad card", null, null)),
+        new Entry.AttemptStarted(2, List.of("node"), "read[0] failed: bad card"));
+    append(commit(2, 2));
+    manifest.summarise(history);
+    manifest.trim(history.change(), history);
+    manifest.dropCrashes(history.change(), history);
+
+    for (Store.Listed change : store.list("pipelines/p/manifest/changes/", "")) {
+      assertThat(VersionedJson.open("change", store.read(change.name()), Change.class).toString())
+          .doesNotContain("bad card");
+    }
+    assertThat(manifest.capture(epoch(1))).isEqualTo(list(1));
+    assertThat(manifest.read()).isEqualTo(history);
+  }
+
+  @Test
   void aStrayChangeWithAHugeNumberIsDamage() throws IOException {
     store.put("pipelines/p/manifest/changes/9999999999");
     assertThatThrownBy(manifest::read).isInstanceOf(Damaged.class).hasMessageContaining("has lost");

@@ -213,6 +213,22 @@ class RepairsIT {
   }
 
   @Test
+  void aRepairedRowIsTracedToTheLineThatItCorrects() throws Exception {
+    server.sql("CREATE TABLE traced (id text PRIMARY KEY, n bigint, reprise_id text)");
+    String script =
+        table("traced", "traced", "n") + "INSERT INTO traced SELECT id, n * %d FROM events;";
+    String idOf = "SELECT reprise_id FROM traced WHERE n = ";
+    submit("traced", script.formatted(1), "a", 1, "b", 7);
+    Rig.eventually(() -> !server.sql(idOf + 7).isEmpty());
+    String wrong = server.sql(idOf + 7).getFirst();
+
+    assertThat(repair(script.formatted(2))).as(said).isZero();
+    Rig.eventually(() -> !server.sql(idOf + 14).isEmpty());
+    assertThat(run("trace", name, server.sql(idOf + 14).getFirst())).as(said).isZero();
+    assertThat(said).contains("to correct " + wrong);
+  }
+
+  @Test
   void whatOnlyTheTableKnowsOfAKeyIsNotGuessed() throws Exception {
     server.sql(
         """

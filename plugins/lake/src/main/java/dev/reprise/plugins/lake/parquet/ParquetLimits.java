@@ -24,7 +24,10 @@ public final class ParquetLimits {
     List<ColumnLimit> limits = new ArrayList<>();
     ColumnLimit.forEachScalar(
         rows.columns(),
-        (path, _) -> {
+        (path, type) -> {
+          if (type.name() == RowSchema.TypeName.STRING) {
+            limits.add(ColumnLimit.utf8(path));
+          }
           switch (find(file, path.stream().map(spelling).toList()).getLogicalTypeAnnotation()) {
             case DecimalLogicalTypeAnnotation it ->
                 limits.add(ColumnLimit.digits(path, it.getPrecision(), it.getScale()));
