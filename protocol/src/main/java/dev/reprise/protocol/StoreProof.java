@@ -30,7 +30,7 @@ public final class StoreProof {
   private static final int MISSES = 3;
 
   private final Store store;
-  private @Nullable Term behind;
+  private @Nullable Term behind; private @Nullable Term missed;
   private int misses;
 
   public StoreProof(Store store) {
@@ -49,6 +49,12 @@ public final class StoreProof {
         && own.pulses() >= theirs.pulses()) {
       // A full store takes no pulse, and must still be joined and purged.
       return reply.fresh() || isFull() ? Verdict.SHARED : Verdict.LIKELY;
+    }
+    // Only a new pulse replaces one that has landed late, and the controller may be unable to write.
+    boolean repeated = !reply.fresh() && theirs.equals(missed) && own.number() == theirs.number();
+    missed = theirs;
+    if (repeated) {
+      return Verdict.UNSETTLED;
     }
     misses = own.equals(behind) ? misses + 1 : 1;
     behind = own;

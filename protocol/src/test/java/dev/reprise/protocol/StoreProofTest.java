@@ -1,0 +1,22 @@
+package dev.reprise.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import java.io.IOException;
+import dev.reprise.store.MemoryStore;
+class StoreProofTest {
+  @Test
+  void aPulseThatLandsLateMakesNoCopyOfTheStore() throws IOException {
+    var store = new MemoryStore();
+    Term first = new Term(1, new Member("id", "host", 1), 0, 6).claim(store);
+    Term later = first.pulse(store, 2, 3);
+    first.pulse(store, 1, 2);
+
+    var proof = new StoreProof(store);
+    for (int i = 0; i < 5; i++) {
+      assertThat(proof.judge(new Reply.Pulsed(later, false))).isEqualTo(StoreProof.Verdict.UNSETTLED);
+    }
+    proof.judge(new Reply.Pulsed(later, true));
+    assertThat(proof.judge(new Reply.Pulsed(later, true))).isEqualTo(StoreProof.Verdict.COPY);
+  }
+}
