@@ -149,6 +149,15 @@ class SqlIT {
   }
 
   @Test
+  void aRefusedPasswordIsNotPrinted() throws Exception {
+    String script = """
+        CREATE TABLE t (n INT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:1/shop', 'table-name' = 't', 'password' = 'hunter2');
+        INSERT INTO t VALUES (1)
+        """;
+    assertThat(shell.run("sql", "-e", script).exitedWith(2).err()).contains("'password'").doesNotContain("hunter2");
+  }
+
+  @Test
   void aKeyIsFetchedAsItIsTyped() throws Exception {
     String key = "{\"price\":10.5,\"device\":\"AQI=\"}";
     Files.writeString(Files.createDirectory(dir.resolve("t")).resolve("a"), key + "\n");

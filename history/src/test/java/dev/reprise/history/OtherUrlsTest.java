@@ -1,5 +1,6 @@
 package dev.reprise.history;
 
+import dev.reprise.api.internal.Scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Lookup;
@@ -83,6 +84,24 @@ class OtherUrlsTest {
       payments.map(Double.class, it -> prices.get(it.account()).doubleValue()).writeTo("large");
       List.of("posted", "running", "turnover").forEach(payments.filter(_ -> false)::writeTo);
     }
+  }
+
+  /** With the parameter {@code column}, it asks its table for that one. */
+  public static final class Projected extends Bank implements Scripted {
+    private String column;
+
+    @Override
+    public void define(Pipeline pipeline) {
+      column = pipeline.parameter("column", "account");
+      var payments = pipeline.read("in", Bank.Payment.class).untimed();
+      List.of("large", "posted", "running", "turnover").forEach(payments::writeTo);
+    }
+
+    @Override
+    public List<Part> parts() { return List.of(); }
+
+    @Override
+    public Map<String, List<String>> neededColumns() { return Map.of("in", List.of(column)); }
   }
 
   @TempDir Path dir;
@@ -210,6 +229,15 @@ class OtherUrlsTest {
           Path.of(files.get(1)), jar, Answers.of(Path.of(files.getLast())).set(live), printed);
       assertThat(Path.of(files.get(2))).content().contains("900");
       assertThat(printed).hasToString("900\n");
+    }
+  }
+
+  @Test
+  void aReplayMakesNothingOfAColumnThatWasNotRecorded() throws Exception {
+    try (var run = pay(new Recording(dir, 1, Projected.class))) {
+      Path bundle = run.fetch(new Selection.Task("in", 1, 1, 0));
+      assertThat(Replay.run(bundle, null, new Answers().set(Map.of("column", "amount")), null).toString()).startsWith("identical");
+      assertThat(Replay.run(bundle, null, new Answers().set(Map.of("column", "tax")), null).toString()).startsWith("cannot verify").contains("the column tax");
     }
   }
 }

@@ -8,7 +8,7 @@ class StoreProofTest {
   @Test
   void aPulseThatLandsLateMakesNoCopyOfTheStore() throws IOException {
     var store = new MemoryStore();
-    Term first = new Term(1, new Member("id", "host", 1), 0, 6).claim(store);
+    Term first = new Term(1, new Member("id", "host", 1, 1), 0, 6).claim(store);
     Term later = first.pulse(store, 2, 3);
     first.pulse(store, 1, 2);
 

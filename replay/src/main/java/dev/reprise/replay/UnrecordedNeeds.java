@@ -1,5 +1,10 @@
 package dev.reprise.replay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.reprise.replay.describe.MessageTrees;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.ByteReader;
@@ -24,7 +29,7 @@ public final class UnrecordedNeeds {
    * Withholds the answers of the lookups that the code has changed.
    *
    * @param jar null for production's
-   * @throws CannotVerify if the code reads metadata that the bundle's messages lack
+   * @throws CannotVerify if the code reads metadata or columns that the bundle's records lack
    */
   public static void allowFor(Bundle bundle, @Nullable Path jar, Answers answers, Scratch scratch)
       throws IOException, CannotVerify {
@@ -48,13 +53,13 @@ public final class UnrecordedNeeds {
       throws IOException, CannotVerify {
     long attempt = -1;
     String input = null;
-    String header = null;
+    String header = null; List<String> columns = new ArrayList<>();
     for (Frame frame; (frame = tape.next()) != null; ) {
       if (frame instanceof Frame.Opening opening && opening.header().attempt() != attempt) {
         attempt = opening.header().attempt();
         input = opening.header().operator();
         Dataflow is = define(code, opening);
-        if (is == null || (!is.hasLookups() && is.neededHeader(input) == null)) {
+        if (is == null || (!is.hasLookups() && is.neededHeader(input) == null && is.neededColumns(input).isEmpty())) {
           return;
         }
         Dataflow was = define(production, opening);
@@ -63,7 +68,10 @@ public final class UnrecordedNeeds {
         }
         code.answers().withhold(ChangedLookups.between(was.lookupOrigins(), is.lookupOrigins()));
         header = was.neededHeader(input) == null ? is.neededHeader(input) : null;
-      } else if (header != null
+ columns = new ArrayList<>(is.neededColumns(input)); columns.removeAll(was.neededColumns(input));
+ } else if (!columns.isEmpty() && frame instanceof Step step && step.cause() instanceof LogEntry.Lines read) {
+   checkColumns(input, columns, read.lines());
+ } else if (header != null
           && frame instanceof Step step
           && step.cause() instanceof LogEntry.Lines read
           && lacks(read.lines(), header)) {
@@ -72,6 +80,24 @@ public final class UnrecordedNeeds {
                 .formatted(input));
       }
     }
+  }
+
+  private static void checkColumns(@Nullable String input, List<String> paths, Bytes lines) throws CannotVerify {
+    for (String line : new String(lines.toArray(), UTF_8).lines().toList()) {
+      JsonNode tree = MessageTrees.decoded(line);
+      for (String path : paths) {
+        if (lacks(MessageTrees.isMessage(line) ? tree.path("value") : tree, path)) {
+          throw new CannotVerify("this script reads the column %s of %s, which production did not declare, and so did not record".formatted(path, input));
+        }
+      }
+    }
+  }
+
+  /** A name may itself have dots. */
+  private static boolean lacks(JsonNode row, String path) {
+    return row.isObject() && !row.has(path)
+        && row.propertyStream().filter(it -> path.startsWith(it.getKey() + "."))
+            .allMatch(it -> lacks(it.getValue(), path.substring(it.getKey().length() + 1)));
   }
 
   /** Null if it can't be defined, which the replay reports. */

@@ -97,4 +97,9 @@ public interface Scripted {
   default Set<String> matchingTimes() {
     return Set.of();
   }
+
+  /** By input, the paths of the columns that it asks its table for. No others are recorded. */
+  default Map<String, List<String>> neededColumns() {
+    return Map.of();
+  }
 }

@@ -1,5 +1,7 @@
 package dev.reprise.cli.incident;
 
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.client.ClusterStore;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -96,7 +98,10 @@ public final class RepairCommand extends PipelineCommand {
               + " has ended, so it publishes nothing more; leave out --apply to get the"
               + " corrections");
     }
-    if (!history.ended()) {
+    if (apply && store instanceof ClusterStore) {
+ // No jar has that name. A token that may not deploy is refused here, before anything stops.
+ store.delete(Layout.pipeline(name) + "code/none"); }
+if (!history.ended()) {
       options.refuseUnaskedMoves(history);
     }
     if (!history.ended() && range.in(history).first() > 1) {

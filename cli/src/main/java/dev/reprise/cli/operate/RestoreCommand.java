@@ -1,5 +1,6 @@
 package dev.reprise.cli.operate;
 
+import dev.reprise.client.ClusterStore;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.Pairs;
@@ -107,7 +108,8 @@ public final class RestoreCommand implements Callable<Integer> {
               + " once the nodes have started");
     }
     try (Store store = storeOption.open()) {
-      if (from != null) {
+      if (store instanceof ClusterStore) { throw new IllegalArgumentException("no token may restore: give the store itself with --store"); }
+if (from != null) {
         try (Store backup = Stores.open(from)) {
           Backup.take(backup, store, it -> Terminal.note(BackupCommand.describe(it)));
         }

@@ -68,8 +68,12 @@ final class ScriptJars {
             .skip(Math.max(0, place.line() - 1))
             .limit(Math.min(1, place.line()))
             .map(
-                line -> "\n  " + line.replace('\t', ' ') + "\n " + " ".repeat(place.column()) + "^")
+                line -> "\n  " + withoutPassword(line).replace('\t', ' ') + "\n " + " ".repeat(place.column()) + "^")
             .collect(joining());
     return new IllegalArgumentException(prefix + refusal.getMessage() + quoted, refusal);
+  }
+
+  private static String withoutPassword(String line) {
+    return line.replaceFirst("(?i)(password'?\\s*=)(?!\\s*'?\\$\\{).*", "$1 ...");
   }
 }

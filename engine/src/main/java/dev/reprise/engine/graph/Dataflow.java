@@ -211,6 +211,11 @@ public final class Dataflow {
     return script == null ? null : script.neededHeaders().get(input);
   }
 
+  /** As {@link Scripted#neededColumns}. */
+  public List<String> neededColumns(String input) {
+    return script == null ? List.of() : script.neededColumns().getOrDefault(input, List.of());
+  }
+
   public boolean hasLookups() {
     return !lookupTypes.isEmpty();
   }

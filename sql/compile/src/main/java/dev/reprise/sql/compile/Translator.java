@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -504,6 +506,19 @@ final class Translator implements Translation {
     statements.add(source.marked("    " + code + ";"));
   }
 
+  private List<String> neededColumns() {
+    List<String> entries = new ArrayList<>();
+    outline.inputs.forEach((input, url) -> {
+      Matcher option = Pattern.compile("^iceberg:.*?[?&]columns=([^&]+)").matcher(url);
+      if (option.find()) {
+        List<String> paths = Stream.of(option.group(1).split("(?<!\\\\),"))
+            .map(it -> JavaSource.quote(it.replace("\\,", ",").replace("%26", "&").replace("%25", "%"))).toList();
+        entries.add("Map.entry(%s, List.of(%s))".formatted(JavaSource.quote(input), JavaSource.list(paths)));
+      }
+    });
+    return entries;
+  }
+
   private List<String> neededHeaders() {
     return outline.inputs.entrySet().stream()
         .filter(it -> it.getValue().matches("kafka:.*[?&]place=header(&.*)?"))
@@ -560,6 +575,10 @@ final class Translator implements Translation {
         return Set.of(%s);
       }
 
+      public Map<String, List<String>> neededColumns() {
+        return Map.ofEntries(%s);
+      }
+
       public Map<String, String> neededHeaders() {
         return Map.ofEntries(%s);
       }
@@ -586,7 +605,8 @@ final class Translator implements Translation {
             JavaSource.list(correctRetractions),
             JavaSource.list(awaitedInputs),
             JavaSource.list(askOnlyWhetherLate),
-            JavaSource.list(neededHeaders()),
+            JavaSource.list(neededColumns()),
+JavaSource.list(neededHeaders()),
             settings.cutsTimes(),
             JavaSource.list(List.copyOf(matchingTimes)),
             JavaSource.list(List.copyOf(upsertedOutputs)),
