@@ -38,7 +38,8 @@ class RepairIT {
   @Test
   void theStateOfAWholeRepairIsCheckedAgainstOtherParameters() throws Exception {
     submit();
-    cross(false, 20); shell.ok("repair", "tolls", "--set", "lorry=5", "--from-epoch", 1, "--stop", "-o", "mended");
+    cross(false, 20);
+    shell.ok("repair", "tolls", "--set", "lorry=5", "--from-epoch", 1, "--stop", "-o", "mended");
 
     assertThat(
             shell

@@ -150,11 +150,14 @@ class SqlIT {
 
   @Test
   void aRefusedPasswordIsNotPrinted() throws Exception {
-    String script = """
+    String script =
+        """
         CREATE TABLE t (n INT) WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:1/shop', 'table-name' = 't', 'password' = 'hunter2');
         INSERT INTO t VALUES (1)
         """;
-    assertThat(shell.run("sql", "-e", script).exitedWith(2).err()).contains("'password'").doesNotContain("hunter2");
+    assertThat(shell.run("sql", "-e", script).exitedWith(2).err())
+        .contains("'password'")
+        .doesNotContain("hunter2");
   }
 
   @Test

@@ -5,7 +5,6 @@ import dev.reprise.connect.InputOrder;
 import dev.reprise.connect.source.FileRange;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;

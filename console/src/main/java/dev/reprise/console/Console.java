@@ -10,7 +10,6 @@ import dev.reprise.protocol.access.Right;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.Store;
-import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.History;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,5 @@
 package dev.reprise.history;
 
-import dev.reprise.api.internal.Scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Lookup;
@@ -9,6 +8,7 @@ import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.RowFinder;
 import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.incident.Recording;
 import dev.reprise.incident.keep.Keeper;
 import dev.reprise.replay.Answers;
@@ -98,10 +98,14 @@ class OtherUrlsTest {
     }
 
     @Override
-    public List<Part> parts() { return List.of(); }
+    public List<Part> parts() {
+      return List.of();
+    }
 
     @Override
-    public Map<String, List<String>> neededColumns() { return Map.of("in", List.of(column)); }
+    public Map<String, List<String>> neededColumns() {
+      return Map.of("in", List.of(column));
+    }
   }
 
   @TempDir Path dir;
@@ -236,8 +240,14 @@ class OtherUrlsTest {
   void aReplayMakesNothingOfAColumnThatWasNotRecorded() throws Exception {
     try (var run = pay(new Recording(dir, 1, Projected.class))) {
       Path bundle = run.fetch(new Selection.Task("in", 1, 1, 0));
-      assertThat(Replay.run(bundle, null, new Answers().set(Map.of("column", "amount")), null).toString()).startsWith("identical");
-      assertThat(Replay.run(bundle, null, new Answers().set(Map.of("column", "tax")), null).toString()).startsWith("cannot verify").contains("the column tax");
+      assertThat(
+              Replay.run(bundle, null, new Answers().set(Map.of("column", "amount")), null)
+                  .toString())
+          .startsWith("identical");
+      assertThat(
+              Replay.run(bundle, null, new Answers().set(Map.of("column", "tax")), null).toString())
+          .startsWith("cannot verify")
+          .contains("the column tax");
     }
   }
 }

@@ -30,7 +30,8 @@ public final class StoreProof {
   private static final int MISSES = 3;
 
   private final Store store;
-  private @Nullable Term behind; private @Nullable Term missed;
+  private @Nullable Term behind;
+  private @Nullable Term missed;
   private int misses;
 
   public StoreProof(Store store) {
@@ -50,7 +51,8 @@ public final class StoreProof {
       // A full store takes no pulse, and must still be joined and purged.
       return reply.fresh() || isFull() ? Verdict.SHARED : Verdict.LIKELY;
     }
-    // Only a new pulse replaces one that has landed late, and the controller may be unable to write.
+    // Only a new pulse replaces one that has landed late, and the controller may be unable to
+    // write.
     boolean repeated = !reply.fresh() && theirs.equals(missed) && own.number() == theirs.number();
     missed = theirs;
     if (repeated) {

@@ -1,9 +1,11 @@
 package dev.reprise.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
+
 import dev.reprise.store.MemoryStore;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
 class StoreProofTest {
   @Test
   void aPulseThatLandsLateMakesNoCopyOfTheStore() throws IOException {
@@ -14,7 +16,8 @@ class StoreProofTest {
 
     var proof = new StoreProof(store);
     for (int i = 0; i < 5; i++) {
-      assertThat(proof.judge(new Reply.Pulsed(later, false))).isEqualTo(StoreProof.Verdict.UNSETTLED);
+      assertThat(proof.judge(new Reply.Pulsed(later, false)))
+          .isEqualTo(StoreProof.Verdict.UNSETTLED);
     }
     proof.judge(new Reply.Pulsed(later, true));
     assertThat(proof.judge(new Reply.Pulsed(later, true))).isEqualTo(StoreProof.Verdict.COPY);

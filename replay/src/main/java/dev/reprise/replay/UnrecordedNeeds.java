@@ -1,10 +1,8 @@
 package dev.reprise.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.reprise.replay.describe.MessageTrees;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
-import java.util.List;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.ByteReader;
@@ -16,8 +14,11 @@ import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.describe.MessageTrees;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +54,17 @@ public final class UnrecordedNeeds {
       throws IOException, CannotVerify {
     long attempt = -1;
     String input = null;
-    String header = null; List<String> columns = new ArrayList<>();
+    String header = null;
+    List<String> columns = new ArrayList<>();
     for (Frame frame; (frame = tape.next()) != null; ) {
       if (frame instanceof Frame.Opening opening && opening.header().attempt() != attempt) {
         attempt = opening.header().attempt();
         input = opening.header().operator();
         Dataflow is = define(code, opening);
-        if (is == null || (!is.hasLookups() && is.neededHeader(input) == null && is.neededColumns(input).isEmpty())) {
+        if (is == null
+            || (!is.hasLookups()
+                && is.neededHeader(input) == null
+                && is.neededColumns(input).isEmpty())) {
           return;
         }
         Dataflow was = define(production, opening);
@@ -68,10 +73,13 @@ public final class UnrecordedNeeds {
         }
         code.answers().withhold(ChangedLookups.between(was.lookupOrigins(), is.lookupOrigins()));
         header = was.neededHeader(input) == null ? is.neededHeader(input) : null;
- columns = new ArrayList<>(is.neededColumns(input)); columns.removeAll(was.neededColumns(input));
- } else if (!columns.isEmpty() && frame instanceof Step step && step.cause() instanceof LogEntry.Lines read) {
-   checkColumns(input, columns, read.lines());
- } else if (header != null
+        columns = new ArrayList<>(is.neededColumns(input));
+        columns.removeAll(was.neededColumns(input));
+      } else if (!columns.isEmpty()
+          && frame instanceof Step step
+          && step.cause() instanceof LogEntry.Lines read) {
+        checkColumns(input, columns, read.lines());
+      } else if (header != null
           && frame instanceof Step step
           && step.cause() instanceof LogEntry.Lines read
           && lacks(read.lines(), header)) {
@@ -82,12 +90,15 @@ public final class UnrecordedNeeds {
     }
   }
 
-  private static void checkColumns(@Nullable String input, List<String> paths, Bytes lines) throws CannotVerify {
+  private static void checkColumns(@Nullable String input, List<String> paths, Bytes lines)
+      throws CannotVerify {
     for (String line : new String(lines.toArray(), UTF_8).lines().toList()) {
       JsonNode tree = MessageTrees.decoded(line);
       for (String path : paths) {
         if (lacks(MessageTrees.isMessage(line) ? tree.path("value") : tree, path)) {
-          throw new CannotVerify("this script reads the column %s of %s, which production did not declare, and so did not record".formatted(path, input));
+          throw new CannotVerify(
+              "this script reads the column %s of %s, which production did not declare, and so did not record"
+                  .formatted(path, input));
         }
       }
     }
@@ -95,8 +106,10 @@ public final class UnrecordedNeeds {
 
   /** A name may itself have dots. */
   private static boolean lacks(JsonNode row, String path) {
-    return row.isObject() && !row.has(path)
-        && row.propertyStream().filter(it -> path.startsWith(it.getKey() + "."))
+    return row.isObject()
+        && !row.has(path)
+        && row.propertyStream()
+            .filter(it -> path.startsWith(it.getKey() + "."))
             .allMatch(it -> lacks(it.getValue(), path.substring(it.getKey().length() + 1)));
   }
 

@@ -1,7 +1,5 @@
 package dev.reprise.cli.incident;
 
-import dev.reprise.store.manifest.Layout;
-import dev.reprise.client.ClusterStore;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -15,6 +13,7 @@ import dev.reprise.cli.terminal.RepairNotes;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.ClusterStore;
 import dev.reprise.client.KeyMeaning;
 import dev.reprise.client.Upgrade;
 import dev.reprise.client.Urls;
@@ -26,6 +25,7 @@ import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -99,9 +99,10 @@ public final class RepairCommand extends PipelineCommand {
               + " corrections");
     }
     if (apply && store instanceof ClusterStore) {
- // No jar has that name. A token that may not deploy is refused here, before anything stops.
- store.delete(Layout.pipeline(name) + "code/none"); }
-if (!history.ended()) {
+      // No jar has that name. A token that may not deploy is refused here, before anything stops.
+      store.delete(Layout.pipeline(name) + "code/none");
+    }
+    if (!history.ended()) {
       options.refuseUnaskedMoves(history);
     }
     if (!history.ended() && range.in(history).first() > 1) {

@@ -1,6 +1,5 @@
 package dev.reprise.cli.operate;
 
-import dev.reprise.client.ClusterStore;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.Pairs;
@@ -8,6 +7,7 @@ import dev.reprise.cli.terminal.StoreOption;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.Backup;
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.ClusterStore;
 import dev.reprise.client.RestoreChoice;
 import dev.reprise.client.Restorer;
 import dev.reprise.protocol.access.AccessToken;
@@ -108,8 +108,11 @@ public final class RestoreCommand implements Callable<Integer> {
               + " once the nodes have started");
     }
     try (Store store = storeOption.open()) {
-      if (store instanceof ClusterStore) { throw new IllegalArgumentException("no token may restore: give the store itself with --store"); }
-if (from != null) {
+      if (store instanceof ClusterStore) {
+        throw new IllegalArgumentException(
+            "no token may restore: give the store itself with --store");
+      }
+      if (from != null) {
         try (Store backup = Stores.open(from)) {
           Backup.take(backup, store, it -> Terminal.note(BackupCommand.describe(it)));
         }

@@ -67,8 +67,12 @@ final class ScriptJars {
             .lines()
             .skip(Math.max(0, place.line() - 1))
             .limit(Math.min(1, place.line()))
-            .map(
-                line -> "\n  " + withoutPassword(line).replace('\t', ' ') + "\n " + " ".repeat(place.column()) + "^")
+            .map(line ->
+                "\n  "
+                    + withoutPassword(line).replace('\t', ' ')
+                    + "\n "
+                    + " ".repeat(place.column())
+                    + "^")
             .collect(joining());
     return new IllegalArgumentException(prefix + refusal.getMessage() + quoted, refusal);
   }

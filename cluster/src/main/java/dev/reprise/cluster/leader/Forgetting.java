@@ -107,7 +107,8 @@ final class Forgetting {
             Layout.pipeline(name) + "code/",
             Layout.folders(name),
             Layout.footprints(name),
-Layout.erasures(name), Layout.repairs(name),
+            Layout.erasures(name),
+            Layout.repairs(name),
             Layout.tables(name),
             Layout.left(name))) {
       for (Store.Listed object : manifest.ownOf(history, store.list(folder, ""))) {

@@ -56,7 +56,8 @@ public record Crash(
         QuotedRecords.classOf(exception),
         null,
         evidence,
-        ahead);
+        ahead,
+        firstMillis);
   }
 
   Crash with(@Nullable EventAhead nowAhead) {

@@ -1,7 +1,5 @@
 package dev.reprise.sql.compile;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -34,6 +32,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -511,9 +511,15 @@ final class Translator implements Translation {
     outline.inputs.forEach((input, url) -> {
       Matcher option = Pattern.compile("^iceberg:.*?[?&]columns=([^&]+)").matcher(url);
       if (option.find()) {
-        List<String> paths = Stream.of(option.group(1).split("(?<!\\\\),"))
-            .map(it -> JavaSource.quote(it.replace("\\,", ",").replace("%26", "&").replace("%25", "%"))).toList();
-        entries.add("Map.entry(%s, List.of(%s))".formatted(JavaSource.quote(input), JavaSource.list(paths)));
+        List<String> paths =
+            Stream.of(option.group(1).split("(?<!\\\\),"))
+                .map(it ->
+                    JavaSource.quote(
+                        it.replace("\\,", ",").replace("%26", "&").replace("%25", "%")))
+                .toList();
+        entries.add(
+            "Map.entry(%s, List.of(%s))"
+                .formatted(JavaSource.quote(input), JavaSource.list(paths)));
       }
     });
     return entries;
@@ -606,7 +612,7 @@ final class Translator implements Translation {
             JavaSource.list(awaitedInputs),
             JavaSource.list(askOnlyWhetherLate),
             JavaSource.list(neededColumns()),
-JavaSource.list(neededHeaders()),
+            JavaSource.list(neededHeaders()),
             settings.cutsTimes(),
             JavaSource.list(List.copyOf(matchingTimes)),
             JavaSource.list(List.copyOf(upsertedOutputs)),
