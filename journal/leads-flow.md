@@ -4,7 +4,7 @@ These came from the independent checks of 0.5.0, all by models.
 
 | Lead | Outcome |
 |---|---|
-| An overloaded pipeline publishes nothing for 90 s after a failure. | No longer so. With records of 6 ms, two tasks and three nodes, output paused for 6.3 s after the leader was killed, in one run. Automatic scaling was not run again. |
+| An overloaded pipeline publishes nothing for 90 s after a failure. | No longer so. With records of 6 ms, two tasks and three nodes, output paused for 6.3 s after the leader was killed, in one run. In `slow-records-keep-scaling-from-growing`, automatic scaling grew after 14 s. |
 | Summaries pile up. | [Mended.](bugs/summaries-pile-up.md) |
 | A slow store passes for slow records. | [Mended.](bugs/slow-store-passes-for-slow-records.md) |
 | A source's slow lookups take twice as long as on 0.5.0. | They took 16 to 34% longer, and [part of that is mended](bugs/first-epoch-of-a-backlog-runs-long.md). |

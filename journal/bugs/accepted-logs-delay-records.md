@@ -29,6 +29,7 @@ A pipeline that logs far more than it writes can therefore still be delayed if t
 - Small logs land before they are aborted, so one from each node went ahead of every checkpoint.
 - A checkup subtracts the time of a deletion from that of a small write. A deletion that meets a queue makes that negative, and the whole megabyte is written. We take that to explain the 36.7 s, but did not confirm it.
 - The first slow upload raised the mean time of a request, so the limit tripled just as the link narrowed.
+- Once tasks had stopped, logs that waited went one at a time, which a stopping node has no time for. That was found by reading, and the limit now counts them too. The table predates that.
 
 **Tests.** `UploadQueueTest.logsInFlightAreWhatALinkThatCarriesStateAndOutputDrainsInAnEpoch`, `LogAllowanceTest`, and new cases in `RecordingTest`, `CongestionTest` and `StoreProbeTest`. They were written with the fix, whose methods most of them need. Only `aLongHoldEndsOnceACheckpointShowsThatTheLinkHasRoomAgain` was seen to fail first.
 
@@ -41,4 +42,4 @@ A job of 200,000 records of 3 kB, with 443 MiB of logs and 2 s epochs, shows the
 | Directory | 2.0 and 1.5 s; 14 and 17 objects | 2.6 and 2.6 s; 227 and 201 objects |
 | MinIO | 2.6 and 2.6 s, with no tests beside it; 20 and 27 objects | 4.1 and 3.7 s; 344 and 317 objects |
 
-No run had a gap. A long run, a real S3 and `faults/run pressure` were not tried here.
+No run had a gap. `faults/run pressure throttled --rate 20000` passed on three cores, with commits at most 3.3 s late. A long run and a real S3 were not tried.

@@ -27,12 +27,17 @@ final class LogAllowance {
   /** The manifest names each object, and sweeps list it, for as long as it is retained. */
   private static final int MOST_OBJECTS_A_SECOND = 48;
 
+  /** Well within the time that a stopping node has for its logs. */
+  private static final double SECONDS_TO_DRAIN = 5;
+
   private long safeBytes = Long.MAX_VALUE;
 
   // The bytes of logs that have been queued, and have landed, within about the horizon.
   private double queued;
   private double landed;
   private long fadedAt;
+
+  private long waiting;
 
   /**
    * What the latest uploads took. The first slow ones on a narrowed link leave the median alone.
@@ -65,6 +70,11 @@ final class LogAllowance {
     uploadNanos = Arrays.stream(latestNanos).sorted().toArray()[latestNanos.length / 2];
   }
 
+  /** Takes the bytes that wait for their turn, which must drain even if no more are logged. */
+  void waiting(long bytes) {
+    waiting = bytes;
+  }
+
   void aborted() {
     landed = 0;
   }
@@ -82,7 +92,7 @@ final class LogAllowance {
 
   private long needed(long now) {
     fade(now);
-    return (long) Math.min(landed, HEADROOM * queued * uploadNanos / HORIZON_NANOS);
+    return (long) Math.min(landed, HEADROOM * (queued + waiting / SECONDS_TO_DRAIN) * uploadNanos / HORIZON_NANOS);
   }
 
   private void fade(long now) {

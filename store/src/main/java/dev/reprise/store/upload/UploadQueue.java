@@ -398,6 +398,7 @@ public final class UploadQueue implements AutoCloseable {
         && !overdue(lane(CHECKPOINT), now)) {
       start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
       if (!congestion.holdsCaptures(now)) {
+        allowance.waiting(lane(CAPTURE).waiting.stream().mapToLong(it -> it.bytes).sum());
         start(
             lane(CAPTURE),
             congestion.captures(),

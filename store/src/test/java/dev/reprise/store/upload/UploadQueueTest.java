@@ -1,5 +1,6 @@
 package dev.reprise.store.upload;
 
+import java.util.stream.IntStream;
 import static dev.reprise.store.upload.Uploads.Priority.CAPTURE;
 import static dev.reprise.store.upload.Uploads.Priority.CHECKPOINT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -117,6 +118,32 @@ class UploadQueueTest {
     for (int i = 0; i < 20; i++) {
       writes.take().land();
     }
+  }
+
+  @Test
+  void logsThatWaitForADistantStoreGoSideBySideThoughNoMoreCome() throws Exception {
+    var tasks = queue.open("p", Duration.ofSeconds(2));
+    var logs =
+        IntStream.range(0, 200)
+            .mapToObj(i -> session.put(CAPTURE, "log" + i, ByteBuffer.allocate(BLOCK)))
+            .toList();
+    Write first = writes.take();
+    tasks.close();
+    pass(60_000);
+    first.land();
+
+    int landed = 1;
+    for (; landed < logs.size(); landed++) {
+      Write next = writes.take();
+      boolean several = queue.bytesUnderWay(Long.MAX_VALUE) > BLOCK;
+      pass(100);
+      next.land();
+      if (several) {
+        break;
+      }
+    }
+
+    assertThat(landed).isLessThan(20);
   }
 
   @Test
