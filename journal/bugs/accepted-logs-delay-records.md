@@ -42,4 +42,4 @@ A job of 200,000 records of 3 kB, with 443 MiB of logs and 2 s epochs, shows the
 | Directory | 2.0 and 1.5 s; 14 and 17 objects | 2.6 and 2.6 s; 227 and 201 objects |
 | MinIO | 2.6 and 2.6 s, with no tests beside it; 20 and 27 objects | 4.1 and 3.7 s; 344 and 317 objects |
 
-No run had a gap. `faults/run pressure throttled --rate 20000` passed on three cores, with commits at most 3.3 s late. A long run and a real S3 were not tried.
+No run had a gap. `faults/run pressure throttled --rate 20000` passed on three cores, with commits at most 3.3 s late, and so did `no_room`, with 3.0 s. A long run and a real S3 were not tried.
