@@ -92,7 +92,9 @@ final class LogAllowance {
 
   private long needed(long now) {
     fade(now);
-    return (long) Math.min(landed, HEADROOM * (queued + waiting / SECONDS_TO_DRAIN) * uploadNanos / HORIZON_NANOS);
+    return (long)
+        Math.min(
+            landed, HEADROOM * (queued + waiting / SECONDS_TO_DRAIN) * uploadNanos / HORIZON_NANOS);
   }
 
   private void fade(long now) {

@@ -1,6 +1,5 @@
 package dev.reprise.store.upload;
 
-import java.util.stream.IntStream;
 import static dev.reprise.store.upload.Uploads.Priority.CAPTURE;
 import static dev.reprise.store.upload.Uploads.Priority.CHECKPOINT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
