@@ -114,6 +114,7 @@ public final class SinkKit {
           resumeZombies();
         }
       }
+      killLateCalls();
       startAfresh();
       restore();
     } finally {
@@ -173,7 +174,7 @@ public final class SinkKit {
   /** A successor's batch may end later than the paused leader's, or earlier, or be the same. */
   private void pauseAndOvertake(int turn, int at) throws Exception {
     commit();
-    pauseAt(at);
+    pauseAt(at, Integer.MAX_VALUE);
     switch (turn % 4) {
       case 0 -> {
         commit();
@@ -194,14 +195,30 @@ public final class SinkKit {
     }
   }
 
-  private void pauseAt(int at) throws Exception {
+  /**
+   * A call that begins once its epoch is published is killed, and nobody gives that epoch again.
+   */
+  private void killLateCalls() throws Exception {
+    for (int at = 0; at < 2; at++) {
+      commit();
+      pauseAt(at, at + 1);
+      story.add("it will be killed just after it wakes up");
+      publish(waiting(), () -> {});
+      resumeZombies();
+    }
+  }
+
+  private void pauseAt(int at, int killedAt) throws Exception {
     story.add("a leader is paused as it publishes up to epoch " + epochs.size());
     var steps = new AtomicInteger();
     var paused = new CompletableFuture<Boolean>();
     var resumed = new CompletableFuture<Boolean>();
     CompletableFuture<?> ended =
         inAnotherLeader(() -> {
-          if (steps.getAndIncrement() >= at) {
+          int step = steps.getAndIncrement();
+          if (step >= killedAt) {
+            throw new InterruptedIOException("killed");
+          } else if (step >= at) {
             paused.complete(true);
             resumed.join();
           }
