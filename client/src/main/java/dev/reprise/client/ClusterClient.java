@@ -425,9 +425,20 @@ public final class ClusterClient implements AutoCloseable {
 
   /** What a pipeline's inputs still hold on their servers once it is cancelled, a line for each. */
   public List<String> leftBehindBy(String name) throws IOException {
-    var connectors = new Connectors(name, Connectors.class.getClassLoader());
+    return leftBehindBy(new Manifest(store, name).read().version().submission());
+  }
+
+  /** The same for what an earlier version's inputs hold, and the present one's do not. */
+  public List<String> leftBehindSince(Submission earlier) throws IOException {
+    List<String> lines = leftBehindBy(earlier);
+    lines.removeAll(leftBehindBy(earlier.name()));
+    return lines;
+  }
+
+  private static List<String> leftBehindBy(Submission version) {
+    var connectors = new Connectors(version.name(), Connectors.class.getClassLoader());
     List<String> lines = new ArrayList<>();
-    new TreeMap<>(new Manifest(store, name).read().version().submission().inputs())
+    new TreeMap<>(version.inputs())
         .forEach((input, url) ->
             connectors
                 .leftBehind(input, url)

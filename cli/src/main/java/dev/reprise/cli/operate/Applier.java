@@ -6,6 +6,7 @@ import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Harmless;
 import dev.reprise.cli.terminal.ProgressNotes;
+import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.Declaration;
@@ -278,6 +279,7 @@ final class Applier {
     Upgrade change = upgradeFor(wanted, history.version().submission(), remedies);
     if (change != null) {
       client.upgradeFrom(history.version(), change, stops);
+      client.leftBehindSince(history.version().submission()).forEach(Terminal::note);
     }
     if (remedies.contains(Remedy.RESCALE) && wanted.scaling() != null) {
       client.autoScale(name, wanted.scaling());

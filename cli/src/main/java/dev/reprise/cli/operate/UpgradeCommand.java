@@ -4,9 +4,11 @@ import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.KeysOption;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.terminal.RepairNotes;
+import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.AppliedRepair;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -97,6 +99,7 @@ public final class UpgradeCommand extends ControlCommand {
       refuseUnaskedMoves(
           client, name, code, Pairs.of("--out", options.outputs).keySet(), "--out %s=URL");
     }
+    Submission earlier = client.running(name);
     PipelineStatus status =
         options.send(
             code,
@@ -106,6 +109,7 @@ public final class UpgradeCommand extends ControlCommand {
                     : noting(
                         client.upgradeRepaired(
                             name, repair, change.redirecting(redirected), meanings)));
+    client.leftBehindSince(earlier).forEach(Terminal::note);
     if (applied != null && repair != null) {
       RepairNotes.print(applied, repair);
     }

@@ -177,6 +177,12 @@ class PostgresIT {
     sql("INSERT INTO added VALUES (2)");
     rig.client.resume("begun");
     awaitRows("TABLE added_copy", "2|2");
+    var dropped =
+        rig.cluster.cli().run("upgrade", "begun", dir.resolve("early.sql"), "--drop=added");
+    dropped.orThrow();
+    assertThat(dropped.err())
+        .contains("pg_drop_replication_slot('reprise_begun_added')")
+        .doesNotContain("reprise_begun_early");
     rig.client.cancel("begun");
   }
 
