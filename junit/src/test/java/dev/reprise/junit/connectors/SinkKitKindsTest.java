@@ -164,7 +164,7 @@ class SinkKitKindsTest {
 
   private static void assertJudged(Enum<?> mistake, ThrowingConsumer<Long> kit) {
     for (long seed : LongStream.range(0, SEEDS).toArray()) {
-      if (mistake.ordinal() == 0) {
+      if (mistake.name().equals("NONE")) {
         kit.accept(seed);
       } else {
         assertThatThrownBy(() -> kit.accept(seed), "%s, seed %d", mistake, seed)
