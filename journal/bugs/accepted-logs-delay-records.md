@@ -29,7 +29,7 @@ A pipeline that logs far more than it writes can therefore still be delayed if t
 - Small logs land before they are aborted, so one from each node went ahead of every checkpoint.
 - A checkup subtracts the time of a deletion from that of a small write. A deletion that meets a queue makes that negative, and the whole megabyte is written. We take that to explain the 36.7 s, but did not confirm it.
 - The first slow upload raised the mean time of a request, so the limit tripled just as the link narrowed.
-- Once tasks had stopped, logs that waited went one at a time, which a stopping node has no time for. That was found by reading, and the limit now counts them too. The table predates that.
+- Once tasks had stopped, logs that waited went one at a time, which a stopping node has no time for. That was found by reading, and the limit now counts them too. With that, the two proxies gave 4.1 and 5.4 s, and the first gave 5.5 s with 40 ms added to each request.
 
 **Tests.** `UploadQueueTest.logsInFlightAreWhatALinkThatCarriesStateAndOutputDrainsInAnEpoch`, `LogAllowanceTest`, and new cases in `RecordingTest`, `CongestionTest` and `StoreProbeTest`. They were written with the fix, whose methods most of them need. Only `aLongHoldEndsOnceACheckpointShowsThatTheLinkHasRoomAgain` was seen to fail first.
 
