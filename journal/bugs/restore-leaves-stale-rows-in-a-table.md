@@ -25,3 +25,5 @@ A new tester, a model, found nine ways in which the first version damaged a tabl
 | Nothing fenced a rewind. | A paused node | All of a pipeline's rewinds are epochs of one publisher, and the node checks that the pipeline has not gone on, before and after the sink reads the rows. |
 
 A node that stalls after that last check can still commit late, if the operator resumes without repeating the command. A rewind also leaves a mark now, which a restore and a later fork look for, and a repair takes it for the pipeline's own writing. Only the tester's scripts have run those, and the fence.
+
+The same tester found that rows were taken back though their input had gone. `RereadCheck` now looks first at Kafka's offsets, slots and followed files.

@@ -15,9 +15,12 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Has a node check that an input can go on from some cursors. */
+/**
+ * Has a node check that an input can go on from some cursors, and with {@code whole} that it skips
+ * nothing.
+ */
 public record CursorSurvey(
-    String pipeline, String input, String url, Map<String, Source.Cursor> cursors) {
+    String pipeline, String input, String url, Map<String, Source.Cursor> cursors, boolean whole) {
   /** No other kind of query starts with it. */
   private static final byte MARK = '^';
 
@@ -50,7 +53,7 @@ public record CursorSurvey(
   /** A server that is away is no reason to refuse, since the input waits for it. */
   public Answer answer() {
     try {
-      new Connectors(pipeline).checkCursors(input, url, cursors);
+      new Connectors(pipeline).checkCursors(input, url, cursors, whole);
       return new Answer(null);
     } catch (IOException _) {
       return new Answer(null);

@@ -59,6 +59,7 @@ final class TableRewind {
    */
   List<String> check(Submission writer, Plan plan, Predicate<String> repeats) throws IOException {
     List<String> objections = new ArrayList<>();
+    long keys = 0;
     boolean unshared = choice.mode() == TableChoice.Mode.REWIND;
     for (var place : new TreeMap<>(writer.outputs()).entrySet()) {
       String output = place.getKey();
@@ -78,7 +79,9 @@ final class TableRewind {
               epoch,
               new RewindTerms(hasLost() ? 0 : history.lastEpoch(), unshared, "", null));
       try {
-        if (make(call).keyed()) {
+        TableCall.Answer answer = make(call);
+        keys += answer.keys();
+        if (answer.keyed()) {
           checked.add(call);
         }
       } catch (InterruptedIOException | NotPermitted e) {
@@ -88,6 +91,13 @@ final class TableRewind {
             "The output '%s' can't be put back as it was after epoch %d: %s. --tables-from BACKUP takes its rows from a backup that was made by then, and --tables keep goes on with rows that may be wrong."
                 .formatted(output, epoch, e.getMessage()));
       }
+    }
+    String loss =
+        keys == 0 || unshared ? null : RereadCheck.loss(client, store, history, epoch, writer);
+    if (loss != null) {
+      objections.add(
+          "The rows since epoch %d would be taken back, but could not all be made again: %s. --tables keep leaves them, and --tables rewind takes them back all the same."
+              .formatted(epoch, loss));
     }
     return objections;
   }
@@ -174,7 +184,17 @@ final class TableRewind {
             name);
         return call.make(client);
       }
-      try (Closeable _ = () -> copy.delete(store, name, call.output())) {
+      SavedTable own = SavedTable.in(store, history, uniqueName, call.output()).orElse(null);
+      if (copy.equals(own)) {
+        return call.make(client);
+      }
+      try (Closeable _ =
+          () -> {
+            copy.delete(store, name, call.output());
+            if (own != null) {
+              own.list(store, name, call.output());
+            }
+          }) {
         for (StoredObject object : copy.objects()) {
           Checked.copy(backup, object, store, object.name());
         }

@@ -67,15 +67,22 @@ public final class Connectors {
     return found == null ? Optional.empty() : found.leftBehind(written(input, url));
   }
 
-  /** As {@link Connector#checkCursors}. */
-  public void checkCursors(String input, String url, Map<String, Source.Cursor> cursors)
+  /**
+   * As {@link Connector#checkCursors}, or with {@code whole} as {@link Connector#checkNoneLost}.
+   */
+  public void checkCursors(
+      String input, String url, Map<String, Source.Cursor> cursors, boolean whole)
       throws IOException {
     Connector found = installed(url);
     if (found != null) {
       Address address = address(input, InputUrl.parse(url).url());
       new ConnectorGuard(found)
           .call(() -> {
-            found.checkCursors(address, cursors);
+            if (whole) {
+              found.checkNoneLost(address, cursors);
+            } else {
+              found.checkCursors(address, cursors);
+            }
             return true;
           });
     }

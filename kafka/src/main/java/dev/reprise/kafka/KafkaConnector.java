@@ -7,6 +7,9 @@ import dev.reprise.api.connect.InputRules;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import java.io.IOException;
+import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
 
 /** Opens {@code kafka://HOST:PORT/TOPIC}. */
 public final class KafkaConnector implements Connector {
@@ -28,6 +31,25 @@ public final class KafkaConnector implements Connector {
   @Override
   public InputRules inputRules() {
     return new KafkaInputRules();
+  }
+
+  @Override
+  public void checkNoneLost(Address input, Map<String, Source.Cursor> cursors) throws IOException {
+    try (var topics = new Topics(new Settings(input, KafkaSource.OPTIONS))) {
+      topics
+          .offsets(
+              topics.await(topics.partitions()).keySet(),
+              OffsetSpec.earliest(),
+              IsolationLevel.READ_UNCOMMITTED)
+          .forEach((partition, first) -> {
+            Source.Cursor at = cursors.get(partition.toString());
+            if (at != null && at.offset() < first) {
+              throw new IllegalArgumentException(
+                  "%s has deleted the offsets from %d to %d"
+                      .formatted(partition, at.offset(), first - 1));
+            }
+          });
+    }
   }
 
   @Override

@@ -32,6 +32,14 @@ public interface Connector {
   default void checkCursors(Address input, Map<String, Source.Cursor> cursors) throws IOException {}
 
   /**
+   * Throws in the same way if records after these cursors have gone, even if the input would skip
+   * them. It is asked before the rows that those records gave are taken back.
+   */
+  default void checkNoneLost(Address input, Map<String, Source.Cursor> cursors) throws IOException {
+    checkCursors(input, cursors);
+  }
+
+  /**
    * Says where an input's last commit left it, once the pipeline has finished, stopped or been
    * cancelled. {@link Source#committed} may miss that commit; this is called again until it
    * returns, and the pipeline waits. A leader that was replaced may call it late, so move nothing

@@ -152,6 +152,11 @@ class RewindIT {
                     "rewind")
                 .err())
         .contains("not empty");
+    Path read = dir.resolve("doubted-in/2.jsonl");
+    Path aside = Files.move(read, dir.resolve("aside.jsonl"));
+    assertThat(run("upgrade", "doubted", "--from-epoch", epoch, "--republish").err())
+        .contains("could not all be made again");
+    Files.move(aside, read);
     assertThat(server.sql("TABLE first UNION TABLE second ORDER BY 1"))
         .containsExactly("1|1", "2|2", "9|9");
 

@@ -51,6 +51,9 @@ record TableContents(Table table, ColumnIds ids) {
       if (!own && !DataOperations.REPLACE.equals(at.operation())) {
         return Long.toString(at.snapshotId());
       }
+      if (parent == null && at.sequenceNumber() > 1) {
+        return "before " + at.snapshotId();
+      }
       at = parent == null ? null : table.snapshot(parent);
       if (parent != null && at == null) {
         return parent.toString();
