@@ -2,16 +2,7 @@
 # A key column rounds 1.01 to 1.0. The bug lets an offer with that size through, and the fix drops it.
 # Right: after `repair --apply` the row has its earlier price, or the repair exits with 3. With CONTROL=1 both offers have one size.
 source "$(dirname "$0")/../lib.sh"
-start_postgres; up 1 --memory 128m; mkdir in
-sql "CREATE TABLE prices (size numeric(4, 1) PRIMARY KEY, cents int, reprise_id text)"
-script() {
-  echo "CREATE TABLE offers (size DECIMAL(5, 2), cents INT) WITH ('connector' = 'filesystem', 'path' = '$D/in', 'format' = 'json', 'source.monitor-interval' = '1s');
-    CREATE TABLE prices (size DECIMAL(5, 2) PRIMARY KEY NOT ENFORCED, cents INT) WITH ('connector' = 'jdbc',
-      'url' = 'jdbc:postgresql://127.0.0.1:$PGPORT/postgres', 'username' = 'postgres', 'table-name' = 'prices');
-    INSERT INTO prices SELECT * FROM offers WHERE $1;"
-}
-costs() { [ "$(sql 'SELECT cents FROM prices')" = "$1" ]; }
-offer() { echo "{\"size\":$1,\"cents\":$2}" >>in/a; within 60 costs "$2" || broken "no row"; }
+source "$HERE/prices.sh"
 script TRUE >bug.sql; script 'cents > 0' >fix.sql
 "$R" submit bug.sql --name p --epoch 500ms --parallelism 1 >said 2>&1 || broken "$(<said)"
 offer 1.00 20; offer "$([ -z "${CONTROL:-}" ] && echo 1.01 || echo 1.00)" -1

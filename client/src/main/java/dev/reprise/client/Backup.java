@@ -51,7 +51,7 @@ public final class Backup {
       throws IOException {
     Stores.checkServers(original);
     Store store = Anchors.tieIfUsed(original);
-    if (FolderCheck.within(target, store, "")) {
+    if (FolderCheck.within(target, store.url(), "")) {
       throw new IllegalArgumentException(
           "%s is inside %s; give a place outside it".formatted(target.url(), store.url()));
     }

@@ -5,6 +5,7 @@ import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.folder.FolderFootprints;
 import dev.reprise.connect.folder.OutputFolder;
+import dev.reprise.protocol.Term;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Location;
 import dev.reprise.store.Store;
@@ -39,7 +40,8 @@ final class FolderCheck {
   }
 
   /** Checks where the folders are, without listing any. */
-  static void checkPlaces(Job job, Store store) {
+  static void checkPlaces(Job job, Store store) throws IOException {
+    String home = store instanceof ClusterStore ? Term.urlOf(store) : store.url();
     for (var output : outputFolders(job).entrySet()) {
       String name = output.getKey();
       OutputUrl to = output.getValue();
@@ -49,10 +51,10 @@ final class FolderCheck {
       }
       try (Store folder = Stores.open(to.folder())) {
         checkNotAFile(name, folder);
-        if (STORES_OWN.stream().anyMatch(own -> within(folder, store, own))) {
+        if (STORES_OWN.stream().anyMatch(own -> within(folder, home, own))) {
           throw new IllegalArgumentException(
               "output '%s' is among the store's own objects; give a folder outside %s"
-                  .formatted(name, store.url()));
+                  .formatted(name, home));
         }
         folders(job.inputs()).forEach((input, url) -> checkNotRead(name, folder, input, url));
       }
@@ -150,7 +152,7 @@ final class FolderCheck {
 
   private static void checkNotRead(String output, Store folder, String input, String url) {
     try (Store read = Stores.open(FolderUrl.parse(url).folder())) {
-      if (within(folder, read, "")) {
+      if (within(folder, read.url(), "")) {
         throw new IllegalArgumentException(
             "output '%s' is inside input '%s', so a later run would read it; give a folder outside %s"
                 .formatted(output, input, read.url()));
@@ -161,8 +163,8 @@ final class FolderCheck {
   /**
    * Whether {@code inner} is {@code outer}'s folder of that name, or lies in it, even by a link.
    */
-  static boolean within(Store inner, Store outer, String folder) {
-    return OutputPlaces.locate(inner.url()).isWithin(OutputPlaces.locate(outer.url()), folder)
-        || Location.of(inner.url()).isWithin(Location.of(outer.url()), folder);
+  static boolean within(Store inner, String outer, String folder) {
+    return OutputPlaces.locate(inner.url()).isWithin(OutputPlaces.locate(outer), folder)
+        || Location.of(inner.url()).isWithin(Location.of(outer), folder);
   }
 }

@@ -89,6 +89,31 @@ class TestPipelineTest {
     }
   }
 
+  static final class CountsInAStatic implements PipelineDefinition {
+    private static long seen;
+
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline
+          .read("sales", Sale.class)
+          .untimed()
+          .keyBy(Sale::shop)
+          .process("count", Long.class, Long.class, (_, _, out) -> out.emit(++seen))
+          .writeTo("seen");
+    }
+  }
+
+  /** A known issue: the inner assertion is what should hold, and is expected to fail. */
+  @Test
+  void aStaticFieldShouldBeLostToo() {
+    try (var test = TestPipeline.of(CountsInAStatic::new)) {
+      List<Long> seen =
+          test.send("sales", new Sale("a", 0, 0), new Sale("a", 0, 0)).output("seen", Long.class);
+      assertThatThrownBy(() -> assertThat(seen).containsExactly(1L, 1L))
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
   @Test
   void theSeedDecidesHowPartitionsInterleave() {
     Set<List<Total>> orders = new HashSet<>();

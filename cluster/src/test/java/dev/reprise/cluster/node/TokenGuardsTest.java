@@ -59,6 +59,14 @@ class TokenGuardsTest {
   }
 
   @Test
+  void aTokenCannotPublishAmongTheStoresOwnObjects() throws Exception {
+    cluster.client.fork("p", "team-a", into(dir.resolve("a")));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> team.fork("team-a", "team-b", into(dir.resolve("store/pipelines/out"))))
+        .withMessageContaining("among the store's own objects");
+  }
+
+  @Test
   void aNameStaysTakenWhileARelativeWritesToItsPlace() throws Exception {
     cluster.client.fork(
         "p",

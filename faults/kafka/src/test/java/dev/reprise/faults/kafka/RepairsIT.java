@@ -3,6 +3,7 @@ package dev.reprise.faults.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.faults.rig.Wait;
@@ -210,6 +211,37 @@ class RepairsIT {
     rig.send(name, 0, 20, 21);
     Rig.eventually(() -> numbers(out).contains("20"));
     assertThat(String.join(" ", numbers(out))).isEqualTo(expected);
+  }
+
+  /** A known issue: the inner assertion is what should hold, and is expected to fail. */
+  @Test
+  void anotherProducersMessageShouldGetNoTombstone() throws Exception {
+    name = "beside";
+    rig.topics(name, 1);
+    rig.send(name, 0, 10, 11);
+    rig.submit(name, "keyed", "", "");
+    rig.awaitOutput(name, 1);
+    rig.producer.send(new ProducerRecord<>("beside-out", "k1", "77")).get();
+    rig.client.stop(name);
+
+    assertThat(
+            run(
+                "repair",
+                name,
+                "--set=drop=10",
+                "--from-epoch=1",
+                "--apply",
+                "--keys=out=replace",
+                "-o",
+                dir.resolve(name)))
+        .as(said)
+        .isIn(0, CANNOT_VERIFY);
+    rig.client.resume(name);
+    rig.send(name, 0, 20, 21);
+    Rig.eventually(() -> numbers("beside-out").contains("20"));
+    List<String> numbers = numbers("beside-out");
+    assertThatThrownBy(() -> assertThat(numbers).doesNotContain("deleted"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
