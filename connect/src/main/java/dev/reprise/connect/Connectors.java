@@ -120,8 +120,16 @@ public final class Connectors {
   }
 
   public Source source(String name, String url, @Nullable Encoding encoding) throws IOException {
-    if (isFolder(url)) {
-      FolderUrl folder = FolderUrl.parse(url);
+    Source source = open(name, url, encoding);
+    try (InputStream  columns = code.getResourceAsStream(Source.COLUMNS_IN_JAR + name)) {
+      if (columns != null) {
+        source.expect(List.of(new String(columns.readAllBytes(), UTF_8).split("\0", 0)));
+      }
+    }
+    return source;
+  }
+
+  private Source open(String name, String url, @Nullable Encoding encoding) throws IOException { if (isFolder(url)) { FolderUrl folder = FolderUrl.parse(url);
       return new FolderSource(
           Stores.open(folder.folder()),
           folder.follow(),
@@ -133,13 +141,7 @@ public final class Connectors {
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());
     var guard = new ConnectorGuard(connector);
-    Source source = guard.around(guard.call(() -> connector.source(address)));
-    try (InputStream columns = code.getResourceAsStream(Source.COLUMNS_IN_JAR + name)) {
-      if (columns != null) {
-        source.expect(List.of(new String(columns.readAllBytes(), UTF_8).split("\0", 0)));
-      }
-    }
-    return source;
+    return guard.around(guard.call(() -> connector.source(address)));
   }
 
   /** Opens the cursor writer of an input that is not a folder. */

@@ -147,8 +147,19 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
           }
         });
     schema = new RowSchema(columns, List.of());
-    reader = opened;
-    return opened;
+    refuseOtherCase(); reader = opened; return opened; }
+
+  /** An old file may lack a column, but one that spells it otherwise would lose its values. */
+  private void refuseOtherCase() throws IOException {
+    for (String wanted : source.expected) {
+      for (Field column : schema.indexOf(wanted) < 0 ? schema.columns() : List.<Field>of()) {
+        if (column.name().equalsIgnoreCase(wanted) && !source.expected.contains(column.name())) {
+          throw new IOException(
+              "%s in %s spells the column %s as %s. Declare it so, or declare both and read them with COALESCE"
+                  .formatted(name, source.folder.url(), wanted, column.name()));
+        }
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.reprise.plugins.lake;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -47,6 +48,21 @@ class ReplacedParquetTest {
             .withMessageContaining("has changed");
       }
       assertThat(read).containsOnly(0L);
+    }
+  }
+
+  @Test
+  void aColumnMayBeAbsentButNotSpeltInAnotherCase() throws Exception {
+    write(0);
+    try (Source source = source()) {
+      Source.Partition file = source.plan().getFirst();
+      source.expect(List.of("Batch"));
+      assertThatIOException()
+          .isThrownBy(() -> take(source.open(file, file.start()), 1))
+          .withMessageContaining("spells the column Batch as batch");
+      source.expect(List.of("Batch", "batch", "absent"));
+      take(source.open(file, file.start()), 1);
+      assertThat(read).hasSize(1);
     }
   }
 

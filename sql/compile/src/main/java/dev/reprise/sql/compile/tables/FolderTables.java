@@ -33,8 +33,9 @@ final class FolderTables implements TableConnector {
     return true;
   }
 
-  @Override
-  public boolean replacesRows() {
+  @Override public boolean expectsColumns() { return true; }
+
+@Override public boolean replacesRows() {
     return false;
   }
 
