@@ -21,3 +21,15 @@ With the watermark on `source.timestamp`, the same changes gave the right rows.
 
 Keeping the version until the next one would mend an update that is written as a deletion and an insertion. But it would match rows during a real absence, and the operator can't tell the two apart.
 A fix needs each change's own time beside the row's, which changes the join's stored rows. That was not attempted.
+
+## Files as people save them
+
+One CSV sample was read in 63 forms, and one of JSON in 50, each with and without `ignore-parse-errors`. These still differ from the clean file in silence.
+
+| Form | Result |
+|---|---|
+| CSV with a space after each separator | Text keeps the space. |
+| A CSV row of separators alone | It is a row of NULLs, empty text and `FALSE`. |
+| With the option: a title, a comment, `sep=,` or a code fence in CSV | It is a row of NULLs. |
+| With the option: full-width digits in a CSV decimal | It is NULL. |
+| With the option: JSON with a comma before its closing brace, or a bare `NaN` or `Infinity` | The row is passed over. |
