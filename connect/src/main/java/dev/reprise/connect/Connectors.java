@@ -121,7 +121,7 @@ public final class Connectors {
 
   public Source source(String name, String url, @Nullable Encoding encoding) throws IOException {
     Source source = open(name, url, encoding);
-    try (InputStream  columns = code.getResourceAsStream(Source.COLUMNS_IN_JAR + name)) {
+    try (InputStream columns = code.getResourceAsStream(Source.COLUMNS_IN_JAR + name)) {
       if (columns != null) {
         source.expect(List.of(new String(columns.readAllBytes(), UTF_8).split("\0", 0)));
       }
@@ -129,7 +129,9 @@ public final class Connectors {
     return source;
   }
 
-  private Source open(String name, String url, @Nullable Encoding encoding) throws IOException { if (isFolder(url)) { FolderUrl folder = FolderUrl.parse(url);
+  private Source open(String name, String url, @Nullable Encoding encoding) throws IOException {
+    if (isFolder(url)) {
+      FolderUrl folder = FolderUrl.parse(url);
       return new FolderSource(
           Stores.open(folder.folder()),
           folder.follow(),

@@ -98,7 +98,7 @@ public final class FolderSource implements Source {
   private int unfinished;
 
   final FileChoices choices;
-List<String> expected = List.of();
+  List<String> expected = List.of();
   private @Nullable FileFormat rowFormat;
 
   /** The range that is to finish its file before another range is read. */
@@ -343,9 +343,12 @@ List<String> expected = List.of();
                 lostOption(names.toArray(String[]::new))));
   }
 
-  @Override public void expect(List<String> columns) { expected = columns; }
+  @Override
+  public void expect(List<String> columns) {
+    expected = columns;
+  }
 
-static String lostOption(String... names) {
+  static String lostOption(String... names) {
     return "lost=%s to the input's options with `reprise upgrade --in`"
         .formatted(asOption(List.of(names)));
   }

@@ -147,7 +147,10 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
           }
         });
     schema = new RowSchema(columns, List.of());
-    refuseOtherCase(); reader = opened; return opened; }
+    refuseOtherCase();
+    reader = opened;
+    return opened;
+  }
 
   /** An old file may lack a column, but one that spells it otherwise would lose its values. */
   private void refuseOtherCase() throws IOException {

@@ -33,9 +33,13 @@ final class FolderTables implements TableConnector {
     return true;
   }
 
-  @Override public boolean expectsColumns() { return true; }
+  @Override
+  public boolean expectsColumns() {
+    return true;
+  }
 
-@Override public boolean replacesRows() {
+  @Override
+  public boolean replacesRows() {
     return false;
   }
 
