@@ -10,6 +10,6 @@
 
 **Test.** `ExpressionsTest.totalsMayBeMany`.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** A tester, a model, found that exact sums pushed 50 sums of 0.5.0 into such records, so that they could not be upgraded. Totals are now boxed before they are divided.
 
 **Cost.** Those totals are boxed. Others are stored as they were.

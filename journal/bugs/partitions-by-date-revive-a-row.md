@@ -10,6 +10,6 @@
 
 **Test.** Seven more cases of `ChangeStreamsTest.aKeysChangesMayLieInSeveralPartitions`.
 
-**What failed on the way.** `source.ts_ms` is only the fallback, since a snapshot's time can be later than that of a change which follows it.
+**What failed on the way.** `source.ts_ms` is only the fallback, since a snapshot's time can be later than that of a change which follows it. A tester, a model, found that a row which moved within a millisecond was lost, so ties now go as changes with no time do.
 
 **Cost.** A deleted key keeps its last change in state. A repeated creation whose times were stripped still looks like a move, and counts as in Flink.

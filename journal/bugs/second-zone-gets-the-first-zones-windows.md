@@ -4,12 +4,12 @@
 
 **How it showed.** After a second `SET 'table.local-time-zone'`, rows fell in the first zone's days.
 
-**Cause.** A table had one input, whose event time was compiled for the first INSERT.
+**Cause.** A table has one input, whose event time is compiled for the first INSERT.
 
-**Fix.** A table gets an input for each different code of its event time.
+**Fix.** One input can't have two watermarks. So `EventTimeZones` refuses a query that goes by such a time in another zone, and says to declare the table again.
 
 **Test.** `SharedStepsTest.eachZoneHasItsOwnEventTimes`.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** A second input was first added without asking. A tester, a model, found that `--in` then missed it, and that both took one slot of PostgreSQL.
 
-**Cost.** Such a table is read twice.
+**Cost.** Such a script must be edited.

@@ -1,15 +1,15 @@
-# A time kept more digits than its column has
+# A time keeps more digits than its column has
 
 **Found by** a model, from reading the code.
 
-**How it showed.** Two values of a `TIMESTAMP(3)` printed alike, and were distinct. One row had different times in Parquet and in JSON.
+**How it showed.** Two values of a `TIMESTAMP(3)` print alike, and are distinct.
 
-**Cause.** Only Avro and Parquet cut their times. Flink's JSON does not either.
+**Cause.** Only Avro and Parquet cut their times. Flink's JSON and CSV do not either.
 
-**Fix.** `WireRecord` cuts every time that it reads. Stored times may be uncut, and only the user knows whether they are. So where a time must equal an earlier one, which `CutTimes` finds, an upgrade asks for a setting that keeps the digits.
+**Fix.** None: it is open.
 
-**Test.** A case in `formats.sql`, which failed before the fix, and two tests in `ScriptUpgradeTest`.
+**Test.** A case in `formats.sql` holds today's answer, and says that it is a known issue.
 
-**What failed on the way.** Cutting only in tables that append would have broken their joins with change streams.
+**What failed on the way.** Every time was cut as it was read, and an upgrade asked for a setting wherever a time had to equal an earlier one. A tester, a model, then found two silent wrong answers. A `jdbc` lookup by a cut time found nothing, since the server compares the whole value. After an upgrade, a number that was made from two times was no longer matched by its retraction. Mending those meant refusing plain scripts that Flink and 0.5.0 answer rightly, which is worse than the bug, so the fix was undone.
 
-**Cost.** It differs from Flink, so the comparisons of untidy files use the setting. Some scripts of 0.5.0 need that line at their upgrade.
+**Cost.** None.

@@ -88,16 +88,6 @@ public interface Scripted {
     return Map.of();
   }
 
-  /** Whether its tables cut times to their columns' digits. */
-  default boolean cutsTimes() {
-    return false;
-  }
-
-  /** The operators and outputs in which a time that may be cut must equal one that came earlier. */
-  default Set<String> matchingTimes() {
-    return Set.of();
-  }
-
   /** By input, the paths of the columns that it asks its table for. No others are recorded. */
   default Map<String, List<String>> neededColumns() {
     return Map.of();

@@ -37,23 +37,7 @@ record ScriptMeanings(
           new ScriptWiring(ScriptOutline.of(was), ScriptOutline.of(is), meanings, kept, ended)
               .refusal();
     }
-    return refusal != null || atRisk.isEmpty() ? refusal : otherTimes();
-  }
-
-  private @Nullable String otherTimes() {
-    if (was.cutsTimes() == is.cutsTimes()) {
-      return null;
-    }
-    return ScriptOutline.of(was).blocks().stream()
-        .filter(it ->
-            is.matchingTimes().contains(it.name()) && !it.isInput() && !kept.contains(it.name()))
-        .findFirst()
-        .map(it ->
-            ("%s matches rows by a time, and only the %s version cuts times to their columns'"
-                    + " digits. To carry on as before, begin the script with SET"
-                    + " 'table.exec.source.cut-times' = '%s'")
-                .formatted(it, is.cutsTimes() ? "new" : "running", was.cutsTimes()))
-        .orElse(null);
+    return refusal;
   }
 
   private @Nullable String misfit(Plan before, Plan after) {

@@ -52,7 +52,7 @@ final class Translator implements Translation {
   private final Set<String> appending = new HashSet<>();
   private final Meanings meanings = new Meanings(it -> appending.contains(identities.of(it)));
   private final List<PlanStep.Scan> scans = new ArrayList<>();
-  private final Map<TimedTable, NamedReader> readers = new HashMap<>();
+  private final Map<Table, NamedReader> readers = new HashMap<>();
   private final Map<Table, String> outputs = new HashMap<>();
   private final Map<String, RowFlow> translated = new HashMap<>();
   private final Map<String, PipelineOutline.Feed> feeds = new HashMap<>();
@@ -61,11 +61,9 @@ final class Translator implements Translation {
   private final List<String> correctRetractions = new ArrayList<>();
   private final Set<String> upsertedOutputs = new TreeSet<>();
   private final List<String> awaitedInputs = new ArrayList<>();
-  private final Set<String> matchingTimes = new TreeSet<>();
+  private final List<InsertPlan> inserts;
+  private final EventTimeZones eventTimes = new EventTimeZones(this);
   private ScriptSettings settings;
-
-  /** An input has one event time, whose code may depend on the zone that has been set. */
-  private record TimedTable(Table table, String eventTime) {}
 
   private record NamedReader(String name, TableReader reader) {}
 
@@ -77,15 +75,11 @@ final class Translator implements Translation {
       PlanStep step, List<PlanStep> inputs, List<RowFlow> flows, Map<String, String> operators) {}
 
   Translator(List<InsertPlan> inserts) {
+    this.inserts = inserts;
     settings = inserts.getFirst().settings();
     inserts.forEach(it -> findScans(it.query()));
     inserts.forEach(orderNeeds::add);
     for (InsertPlan insert : inserts) {
-      if (insert.settings().cutsTimes() != settings.cutsTimes()) {
-        throw new SqlRefused(
-            insert.place(),
-            "'table.exec.source.cut-times' must be the same for all of a script's queries");
-      }
       settings = insert.settings();
       source.at(insert.place(), () -> write(insert));
     }
@@ -124,10 +118,6 @@ final class Translator implements Translation {
           insert.place(),
           "%s takes only inserts, but the query updates its rows (in %s); use the format debezium-json or the connector upsert-kafka"
               .formatted(table.name(), String.join(" and ", feed(rows).updatedBy())));
-    }
-    if (!writer.forgets()
-        && ((upserts && CutTimes.ALL.areIn(query, key)) || retractsCutTimes(query, rows))) {
-      matchingTimes.add(JavaSource.quote(name));
     }
     Meaning meaning = retractions(query, rows);
     if (upserts && rows.updates() && !rows.upserts()) {
@@ -211,10 +201,6 @@ final class Translator implements Translation {
         : Meaning.NONE;
   }
 
-  private static boolean retractsCutTimes(PlanStep step, RowFlow flow) {
-    return flow.updates() && !flow.upserts() && CutTimes.RETRACTED.areIn(step);
-  }
-
   private List<String> functionsIn(String meaning) {
     return identities.functionClasses(name -> meanings.calls(meaning, name));
   }
@@ -231,6 +217,13 @@ final class Translator implements Translation {
   @Override
   public RowFlow translate(PlanStep step) {
     return translate(step, null, true);
+  }
+
+  @Override
+  public boolean mayResend() {
+    String own = identities.of(underWay.element().step);
+    return inserts.stream()
+        .noneMatch(insert -> OrderNeeds.reach(insert, it -> identities.of(it).equals(own)));
   }
 
   @Override
@@ -274,7 +267,7 @@ final class Translator implements Translation {
       case PlanStep.Calc it
           when it.input() instanceof PlanStep.Scan scan && takesRowsApart(scan) -> {
         RowFlow rows = translate(scan);
-        TableReader reader = requireNonNull(readers.get(timed(scan.table()))).reader;
+        TableReader reader = requireNonNull(readers.get(scan.table())).reader;
         yield stateless.calc(it, rows, reader.columns(scan));
       }
       case PlanStep.Calc it -> stateless.calc(it, upsertKey, exact);
@@ -319,7 +312,7 @@ final class Translator implements Translation {
 
   private RowFlow acrossFolders(PlanStep.Normalize step, PlanStep.Scan scan) {
     RowFlow untimed = translate(scan);
-    RowFlow changes = requireNonNull(readers.get(timed(scan.table()))).reader.scanWithTimes(scan);
+    RowFlow changes = requireNonNull(readers.get(scan.table())).reader.scanWithTimes(scan);
     List<JavaValue> values = changes.row().values("r");
     String name = operator("latest", "each key's row");
     correctRetractions.add(name);
@@ -347,7 +340,8 @@ final class Translator implements Translation {
   }
 
   private RowFlow scan(PlanStep.Scan scan, boolean upserts) {
-    NamedReader input = readers.computeIfAbsent(timed(scan.table()), it -> read(it.table));
+    NamedReader input = readers.computeIfAbsent(scan.table(), this::read);
+    eventTimes.note(scan.table());
     RowFlow rows =
         takesRowsApart(scan)
             ? flow(source.record(scan.fields(), false), input.reader.variable())
@@ -362,17 +356,6 @@ final class Translator implements Translation {
             .filter(it -> StatelessSteps.isEventTime(it, scan))
             .collect(Collectors.toMap(Rex::column, _ -> TimeRole.EVENT_TIME)),
         null);
-  }
-
-  private TimedTable timed(Table table) {
-    Table.Watermark watermark = table.watermark();
-    List<JavaValue> stored =
-        table.stored().stream().map(it -> new JavaValue("stored", it.type())).toList();
-    return new TimedTable(
-        table,
-        watermark == null
-            ? ""
-            : expressions(stored).value(table.columns().get(watermark.column())).code());
   }
 
   private NamedReader read(Table table) {
@@ -404,6 +387,7 @@ final class Translator implements Translation {
   /** Puts a step that has been translated in the outline. */
   private void note(Frame frame, RowFlow result) {
     PlanStep step = frame.step;
+    eventTimes.check(step, frame.flows);
     List<PipelineOutline.Feed> inputs = frame.flows.stream().map(this::feed).toList();
     var meaning =
         new StringBuilder(
@@ -419,11 +403,6 @@ final class Translator implements Translation {
     }
     for (var operator : frame.operators.entrySet()) {
       String name = operator.getKey();
-      if (CutTimes.areKeysOf(step)
-          || Rex.range(0, frame.inputs.size()).stream()
-              .anyMatch(i -> retractsCutTimes(frame.inputs.get(i), frame.flows.get(i)))) {
-        matchingTimes.add(JavaSource.quote(name));
-      }
       outline.addOperator(
           name,
           step.origin().place(),
@@ -470,7 +449,7 @@ final class Translator implements Translation {
     String name = pacedOperator("lookup", "the whole right table");
     awaitedInputs.add(
         "Map.entry(%s, %s)"
-            .formatted(name, JavaSource.quote(requireNonNull(readers.get(timed(table))).name)));
+            .formatted(name, JavaSource.quote(requireNonNull(readers.get(table)).name)));
     return name;
   }
 
@@ -589,14 +568,6 @@ final class Translator implements Translation {
         return Map.ofEntries(%s);
       }
 
-      public boolean cutsTimes() {
-        return %s;
-      }
-
-      public Set<String> matchingTimes() {
-        return Set.of(%s);
-      }
-
       public Set<String> upsertedOutputs() {
         return Set.of(%s);
       }
@@ -613,8 +584,6 @@ final class Translator implements Translation {
             JavaSource.list(askOnlyWhetherLate),
             JavaSource.list(neededColumns()),
             JavaSource.list(neededHeaders()),
-            settings.cutsTimes(),
-            JavaSource.list(List.copyOf(matchingTimes)),
             JavaSource.list(List.copyOf(upsertedOutputs)),
             source.members());
   }

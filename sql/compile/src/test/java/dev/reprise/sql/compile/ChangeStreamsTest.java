@@ -87,7 +87,9 @@ class ChangeStreamsTest {
     "a c 3;b c 1;b c 2;b d 1;b d 2, 3",
     "a c 1;b r 1;b d 1, 0",
     "a c 1 10;b c 1 20;b d 1 30, 0",
-    "a c 1 10;b c 1 10;b d 1 10, 0",
+    "a c 2 20;b c 1 10;b d 1 20, 2",
+    "a c 1 10;a d 1 20;b c 2 20, 2",
+    "a c 1 10;b d 1 10, 0",
     "a u 2 20;b c 1 10, 2",
     "a u 2 20;a d 2 30;b c 1 10, 0",
     "a c 2 30;b c 1 10;b d 1 20, 2"

@@ -22,7 +22,6 @@ class ScriptUpgradeTest {
         WITH ('connector' = 'filesystem', 'path' = 'bid', 'format' = 'json');
       CREATE TABLE changes (item INT, n BIGINT) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'debezium-json');
       """;
-  private static final String UNCUT = "SET 'table.exec.source.cut-times' = 'false';";
   private static final String BID =
       "{\"item\":1,\"bidder\":2,\"price\":30,\"ts\":\"1999-01-01 00:00:00\"}";
 
@@ -195,35 +194,6 @@ class ScriptUpgradeTest {
       SqlScript next = SqlScript.of(BIDS + query.formatted(1));
       assertThatThrownBy(() -> test.upgrade(next, "within2-join"))
           .hasMessageContaining("result-over can't carry on");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT DISTINCT item, ts FROM bid",
-        "SELECT a.item FROM bid a JOIN bid b ON a.ts = b.ts",
-        "SELECT item, MAX(ts) FROM (SELECT * FROM bid UNION ALL SELECT * FROM bid /*+"
-            + " OPTIONS('format' = 'debezium-json') */) GROUP BY item"
-      })
-  void timesThatMustMatchAreCutAsTheyWere(String query) {
-    try (var test = running(UNCUT + query)) {
-      assertThatThrownBy(() -> test.upgrade(SqlScript.of(BIDS + query)))
-          .hasMessageContaining(UNCUT.replace(";", ""));
-      test.upgrade(SqlScript.of(BIDS + UNCUT + query));
-    }
-  }
-
-  @Test
-  void otherTimesMayComeToBeCut() {
-    String query = "SELECT COUNT(*), MAX(ts) FROM bid GROUP BY FLOOR(ts TO HOUR)";
-    try (var test = running(UNCUT + query)) {
-      assertThat(
-              test.upgrade(SqlScript.of(BIDS + query))
-                  .sendLines("bid", BID)
-                  .lines("result")
-                  .getLast())
-          .startsWith("+I[2,");
     }
   }
 

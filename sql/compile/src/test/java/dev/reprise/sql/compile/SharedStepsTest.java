@@ -1,6 +1,7 @@
 package dev.reprise.sql.compile;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.junit.TestPipeline;
 import java.util.List;
@@ -35,8 +36,14 @@ class SharedStepsTest {
             + query
             + "SET 'table.local-time-zone' = 'Asia/Tokyo';"
             + query;
-    try (var test = TestPipeline.of(SqlScript.of(script))) {
-      test.sendLines("t", "{\"s\":80000}").sendLines("t-2", "{\"s\":80000}").finish();
+    assertThatThrownBy(() -> SqlScript.of(script))
+        .hasMessageContaining("CREATE TABLE again LIKE t");
+    String advised =
+        script.replace(
+            "Tokyo';" + query,
+            "Tokyo'; CREATE TABLE again LIKE t;" + query.replace("FROM t", "FROM again"));
+    try (var test = TestPipeline.of(SqlScript.of(advised))) {
+      test.sendLines("t", "{\"s\":80000}").sendLines("again", "{\"s\":80000}").finish();
       assertThat(test.lines("result")).containsExactly("+I[1970-01-01 00:00:00.000]");
       assertThat(test.lines("result-2")).containsExactly("+I[1970-01-02 00:00:00.000]");
     }

@@ -55,10 +55,6 @@ final class RepriseRunner implements AutoCloseable {
 
   static CompiledScript compile(Question question, String columns, Path dir) throws IOException {
     List<String> statements = new ArrayList<>(question.before());
-    if (question.before().stream().anyMatch(it -> it.contains("ignore-parse-errors"))) {
-      // These tables' times have more digits than their columns, and Flink keeps them.
-      statements.addFirst("SET 'table.exec.source.cut-times' = 'false'");
-    }
     statements.add(Question.sink(columns, dir.resolve("reprise")));
     statements.add("INSERT INTO answer " + question.query());
     String script = String.join(";\n", statements) + ";\n";

@@ -130,6 +130,17 @@ class StateTtlTest {
   }
 
   @Test
+  void aRenewedTopKeepsTheOrderOfItsRows() {
+    String query =
+        "SELECT LAST_VALUE(n) FROM (SELECT n FROM t QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER"
+            + " BY n DESC) <= 2)";
+    try (var test = TestPipeline.of(SqlScript.of(TABLES + query))) {
+      test.sendLines("t", "1,1\n").advanceClock(Duration.ofSeconds(5));
+      assertThat(test.sendLines("t", "1,2\n").lines("result")).last().isEqualTo("+I[2]");
+    }
+  }
+
+  @Test
   void aDeletionReachesATableWhoseRowsHaveExpired() {
     String script =
         """

@@ -30,6 +30,12 @@ public interface Translation {
   RowFlow aside(PlanStep step);
 
   /**
+   * Whether the step that is being translated may retract a row and add it again, with no change to
+   * any result.
+   */
+  boolean mayResend();
+
+  /**
    * Translates an input for a consumer that keeps only the latest row for each value of {@code
    * key}. A step whose rows have exactly that unique key may then leave out each retraction that is
    * followed by its replacement, and says so with {@link RowFlow#upserts}.

@@ -112,7 +112,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
     // A retraction searches the rows that tie with it, so those must be few.
     boolean breakTies =
         input.updates() && !isBy(TimeRole.PROCESSING_TIME) && !isBy(TimeRole.EVENT_TIME);
-    return "new TopN<%s>(%s, %s, %dL, %s, %s)"
+    return "new TopN<%s>(%s, %s, %dL, %s, %s, %s)"
         .formatted(
             input.row().name(),
             input.row().token(),
@@ -121,7 +121,8 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
                 : OrderCode.sorting(input.row(), order(), breakTies),
             step.last(),
             laterWins(),
-            t.ttl());
+            t.ttl(),
+            t.mayResend());
   }
 
   /** Processing time is the order of arrival, which breaks ties anyway. */

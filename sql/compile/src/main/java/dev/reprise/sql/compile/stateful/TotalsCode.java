@@ -101,13 +101,19 @@ final class TotalsCode {
 
   /** Slots that are too many for one record are divided among records within it. */
   private List<List<Slot>> parts() {
-    return RowClass.canHold(source, slots.stream().map(Slot::field).toList())
+    return RowClass.canHold(source, slots.stream().map(it -> it.field.nullable(true)).toList())
         ? List.of(slots)
         : Lists.partition(slots, PART_SLOTS);
   }
 
+  /** A boxed number takes less of a constructor's room. */
   private RowClass recordOf(List<Slot> part) {
-    return source.record(part.stream().map(Slot::field).toList(), false);
+    List<Field> plain = part.stream().map(Slot::field).toList();
+    return source.record(
+        RowClass.canHold(source, plain)
+            ? plain
+            : plain.stream().map(it -> it.nullable(true)).toList(),
+        false);
   }
 
   private static RelDataType rowOf(List<Slot> part) {
@@ -118,17 +124,13 @@ final class TotalsCode {
 
   /** One slot of the totals in this variable. All slots must have been added. */
   JavaValue get(String totals, Slot slot) {
-    List<List<Slot>> parts = parts();
-    if (parts.size() == 1) {
-      return type().get(totals, slot.index);
+    boolean flat = parts().size() == 1;
+    JavaValue value = type().get(totals, flat ? slot.index : slot.index / PART_SLOTS);
+    if (!flat) {
+      value = source.record(value.type()).get(value.code(), slot.index % PART_SLOTS);
     }
-    JavaValue part = type().get(totals, slot.index / PART_SLOTS);
     return new JavaValue(
-        "((%s) %s)"
-            .formatted(
-                source.type(slot.field.type()),
-                source.record(part.type()).get(part.code(), slot.index % PART_SLOTS)),
-        slot.field.type());
+        "((%s) %s)".formatted(source.type(slot.field.type()), value), slot.field.type());
   }
 
   private String create(Function<Slot, String> value) {

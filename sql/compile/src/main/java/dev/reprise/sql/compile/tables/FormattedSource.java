@@ -71,7 +71,7 @@ final class FormattedSource implements RecordSource {
     layout = MessageLayout.of(table, options, kafka).without(inPath);
     rows =
         new WireRecord(
-            translation,
+            translation.source(),
             connector.inputFormat(options, translation).forReading(),
             layout.value(),
             NeededFields.by(scans));

@@ -74,7 +74,7 @@ record MessageLayout(List<Field> key, List<Field> value, String keyPrefix) {
     }
     options.oneOf("key.format", "json", "csv", "avro", "raw");
     return new WireRecord(
-        translation,
+        translation.source(),
         options.get("key.format") == null
             ? new JsonTableFormat(options, "key.json.", translation)
             : TableFormats.of("key.format", options, translation),

@@ -39,7 +39,7 @@ public final class TableLookup {
 
   private WireRecord wire(List<Field> columns) {
     JavaSource source = translation.source();
-    return new WireRecord(translation, new RowTableFormat(source), columns, NeededFields.ALL);
+    return new WireRecord(source, new RowTableFormat(source), columns, NeededFields.ALL);
   }
 
   /** The code for an array of the records that match. {@code values} go by the scan's columns. */

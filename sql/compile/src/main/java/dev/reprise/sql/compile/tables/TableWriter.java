@@ -190,8 +190,7 @@ public final class TableWriter {
     MessageLayout layout = MessageLayout.of(table, options, false);
     var _ = addressing(rows, layout, false); // Refuses metadata.
     JavaSource source = translation.source();
-    var wire =
-        new WireRecord(translation, new RowTableFormat(source), layout.value(), NeededFields.ALL);
+    var wire = new WireRecord(source, new RowTableFormat(source), layout.value(), NeededFields.ALL);
     var format =
         new StringBuilder(
             "Format.rows(%s, (%s r) -> %s)"
@@ -218,7 +217,7 @@ public final class TableWriter {
     }
     var wire =
         new WireRecord(
-            translation,
+            translation.source(),
             TableFormats.ofValues(connector, options, translation),
             layout.value(),
             NeededFields.ALL);

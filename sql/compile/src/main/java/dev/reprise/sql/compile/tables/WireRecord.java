@@ -1,11 +1,9 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.NestedCode;
 import dev.reprise.sql.compile.code.RowClass;
-import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -24,13 +22,10 @@ final class WireRecord {
   final RelDataType declared;
 
   private final JavaSource source;
-  private final boolean cutsTimes;
   private final List<Field> columns;
 
-  WireRecord(
-      Translation translation, TableFormat format, List<Field> columns, NeededFields needed) {
-    this.source = translation.source();
-    this.cutsTimes = translation.settings().cutsTimes();
+  WireRecord(JavaSource source, TableFormat format, List<Field> columns, NeededFields needed) {
+    this.source = source;
     this.format = format;
     this.columns = columns;
     format.check(columns);
@@ -109,10 +104,7 @@ final class WireRecord {
 
   private JavaValue decode(JavaValue wire, RelDataType type, NeededFields needed) {
     if (SqlTypes.parts(type).isEmpty()) {
-      JavaValue value = JavaValue.nullable(source.boxed(format.decode(wire, type)).code(), type);
-      return cutsTimes && SqlTypes.isCoarseTime(type)
-          ? source.strict(value, it -> CastCode.limit(it, type))
-          : value;
+      return JavaValue.nullable(source.boxed(format.decode(wire, type)).code(), type);
     } else if (!type.isStruct()) {
       return NestedCode.convert(
           source, wire, type, (part, partType) -> decode(part, partType, needed));

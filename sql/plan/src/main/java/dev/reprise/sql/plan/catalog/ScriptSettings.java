@@ -23,7 +23,6 @@ public record ScriptSettings(
     Duration stateTtl,
     @Nullable Boolean repeatsChanges,
     boolean dropsNulls,
-    boolean cutsTimes,
     int parallelism,
     Duration epoch) {
   private static final String ZONE = "table.local-time-zone";
@@ -65,7 +64,6 @@ public record ScriptSettings(
             options.duration("table.exec.state.ttl"),
             options.get(REPEATS) == null ? null : options.flag(REPEATS),
             options.oneOf("table.exec.sink.not-null-enforcer", "ERROR", "DROP").equals("DROP"),
-            options.oneOf("table.exec.source.cut-times", "true", "false").equals("true"),
             Math.clamp(options.number("parallelism.default", 0), 0, Integer.MAX_VALUE),
             options.duration("execution.checkpointing.interval"));
     options.refuseTheRest();

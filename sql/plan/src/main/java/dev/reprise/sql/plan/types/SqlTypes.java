@@ -95,11 +95,4 @@ public final class SqlTypes {
       default -> type.getSqlTypeName().getSpaceName();
     };
   }
-
-  /** Whether it is a time with fewer digits of a second than its value in Java can hold. */
-  public static boolean isCoarseTime(RelDataType type) {
-    return isTimestamp(type)
-        ? type.getPrecision() < 6
-        : type.getSqlTypeName() == SqlTypeName.TIME && type.getPrecision() < 3;
-  }
 }

@@ -51,7 +51,7 @@ public final class Changelogs {
    *
    * <p>What SQL writes has no times, and deletes each row in the folder that added it. So a key's
    * row in an earlier folder stays, unless a later one adds another, or deletes what it never
-   * added.
+   * added. Changes that have one time go by that rule too.
    *
    * @param time when a change was sent, or null
    */
@@ -77,7 +77,7 @@ public final class Changelogs {
                   out.emit(shown.withWeight(-1));
                 }
                 if (!folder.apply(last).equals(folder.apply(row))) {
-                  earlier = row.weight() < 0 && time.apply(row) == null ? null : shown;
+                  earlier = row.weight() < 0 && !precedes(row, shown, time) ? null : shown;
                 }
               }
               if (earlier != null && follows(row, earlier, time)) {
@@ -93,15 +93,26 @@ public final class Changelogs {
             });
   }
 
+  /**
+   * A snapshot's row that has no time of its own has 0, and follows whatever was read before it.
+   */
   private static <R> boolean follows(R change, R other, Function<R, @Nullable Long> time) {
     Long own = time.apply(change);
-    return own != null && own >= Objects.requireNonNullElse(time.apply(other), Long.MIN_VALUE);
+    return own != null
+        && (own == 0 || own > Objects.requireNonNullElse(time.apply(other), Long.MIN_VALUE));
+  }
+
+  private static <R> boolean precedes(R change, R other, Function<R, @Nullable Long> time) {
+    Long own = time.apply(change);
+    return own != null && own < Objects.requireNonNullElse(time.apply(other), Long.MIN_VALUE);
   }
 
   /** {@code earlier} is what the earlier folders left, if the last change does not follow it. */
   private static <R extends Weighted<R>> R prevailing(
       @Nullable R earlier, R last, Function<R, @Nullable Long> time) {
-    return earlier == null || (last.weight() > 0 && time.apply(last) == null) ? last : earlier;
+    return earlier == null || (last.weight() > 0 && !precedes(last, earlier, time))
+        ? last
+        : earlier;
   }
 
   /**

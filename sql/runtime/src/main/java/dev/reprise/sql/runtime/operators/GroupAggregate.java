@@ -1,6 +1,7 @@
 package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.Flow;
+import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
@@ -11,9 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** GROUP BY with no window: each key's result is replaced whenever it changes. */
 public final class GroupAggregate {
-  private static final StateField<TimerState<Boolean>> SEVERAL =
-      StateField.clockTimers(Scripted.OPTIONAL_FIELD + "several", Boolean.class);
+  private static final StateField<TimerState<Long>> SEVERAL =
+      StateField.clockTimers(Scripted.OPTIONAL_FIELD + "several", Long.class);
   private static final long SEVERAL_MILLIS = 60_000;
+
+  /**
+   * A timer that is this late has sat through an outage, so the retraction may be waiting to be
+   * read.
+   */
+  private static final long OUTAGE_MILLIS = 3_000;
 
   private GroupAggregate() {}
 
@@ -66,13 +73,23 @@ public final class GroupAggregate {
           A totals = state.get();
           if (totals == null || aggregator.rows(totals) == 1) {
             state.get(SEVERAL).clear();
-          } else if (state.get(SEVERAL).timeOf(true) == null) {
-            state.get(SEVERAL).set(true, System.currentTimeMillis() + SEVERAL_MILLIS);
+          } else if (aggregator.rows(totals) == 2 && Weights.of(row) > 0) {
+            awaitRetraction(state);
           }
         },
-        (_, _, _) -> {
-          throw Accumulators.severalRows();
+        (_, state, _) -> {
+          long late =
+              System.currentTimeMillis() - Objects.requireNonNull(state.get(SEVERAL).firing());
+          if (late < OUTAGE_MILLIS || state.watermark() == Long.MAX_VALUE) {
+            throw Accumulators.severalRows();
+          }
+          awaitRetraction(state);
         });
+  }
+
+  private static void awaitRetraction(KeyState<?> state) {
+    long due = System.currentTimeMillis() + SEVERAL_MILLIS;
+    state.get(SEVERAL).set(due, due);
   }
 
   private static <T, A, O> KeyedFlow.OnRecord<T, A, O> updating(

@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  * Weighted}, all of them are kept, since any may rise into the top.
  */
 public record TopN<T>(
-    Class<T> type, Sorting<T> sorting, long limit, boolean laterWinsTies, StateTtl ttl) {
+    Class<T> type,
+    Sorting<T> sorting,
+    long limit,
+    boolean laterWinsTies,
+    StateTtl ttl,
+    boolean resends) {
   private static final Cutoff NO_RECORDS = new Cutoff(0, null);
 
   public TopN {
@@ -34,7 +39,7 @@ public record TopN<T>(
 
   /** A top-N in which a tie goes to the record that arrived first. */
   public TopN(Class<T> type, Sorting<T> sorting, long limit) {
-    this(type, sorting, limit, false, StateTtl.NONE);
+    this(type, sorting, limit, false, StateTtl.NONE, false);
   }
 
   /** Makes a result, or null to leave that change out. Ranks start at 1. */
@@ -185,7 +190,7 @@ public record TopN<T>(
         (record, state, out) -> {
           Cutoff before = state.get();
           apply(record, state, field, watcher, out);
-          if (before != null && ttl.prolongs(state, before)) {
+          if (resends && before != null && ttl.prolongs(state, before)) {
             resend(state.get(field), result, out);
           }
         });

@@ -11,13 +11,13 @@ public final class OtherForms {
   private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\\.?";
   private static final String CLOCK =
       "([01]?\\d|2[0-3]):[0-5]\\d(:[0-5]\\d([.,]\\d+)?)?( ?[ap]m)?("
-          + " ?(z|utc|gmt|[-+]\\d\\d(:?\\d\\d)?))?";
+          + " ?(z|utc|[a-z]{2,4}t|[a-z]+/[a-z_]+|[-+]\\d\\d(:?\\d\\d)?))?";
   private static final Pattern TIME =
       Pattern.compile(
           String.join(
               "|",
               "\\d{4}-(0?[1-9]|1[0-2])-(0?[1-9]|[12]\\d|3[01])([ t]" + CLOCK + ")?",
-              "(\\d\\d?[-/.]\\d\\d?[-/.](\\d\\d){1,2}|\\d{4}[/.]\\d\\d?[/.]\\d\\d?)(,?[ t]"
+              "(((0?[1-9]|[12]\\d|3[01])[-/.]){2}(\\d\\d){1,2}|\\d{4}[/.]\\d\\d?[/.]\\d\\d?)(,?[ t]"
                   + CLOCK
                   + ")?",
               "([a-z]+,? )?(\\d\\d?[- /]" + MONTH + "|" + MONTH + " +\\d\\d?),?[- /]\\d\\d.*",
