@@ -73,7 +73,7 @@ final class PlainSubqueries {
   private boolean isPlain(LogicalCorrelate join) {
     RelNode rows = join.getRight();
     return Rels.all(rows).noneMatch(it -> Rels.isTotals(it) || Rels.hasSubquery(it))
-        && onlyFilters(rows, join.getVariablesSet(), true);
+        && onlyFilters(rows, join, true);
   }
 
   /** {@code correlates} is whether any part of the whole plan refers to an outer row. */
@@ -105,7 +105,7 @@ final class PlainSubqueries {
     return known
         && (free
             || (Rels.all(rows).noneMatch(Rels::hasSubquery)
-                && onlyFilters(rows, node.getVariablesSet(), scalar && correlated == 1)));
+                && onlyFilters(rows, node, scalar && correlated == 1)));
   }
 
   /** Calcite compares with the least or the greatest value alone, which must not be NaN. */
@@ -131,13 +131,14 @@ final class PlainSubqueries {
    * Whether the outer row is used in one WHERE alone. Beside other such subqueries, that must be in
    * comparisons that no NULL passes.
    */
-  private boolean onlyFilters(RelNode node, Set<CorrelationId> row, boolean mayLimit) {
+  private boolean onlyFilters(RelNode node, RelNode asker, boolean mayLimit) {
+    Set<CorrelationId> row = asker.getVariablesSet();
     if (node.getInputs().size() != 1) {
       return false;
     }
     int beneath = Rels.references(node.getInput(0), row).size();
     if (node instanceof LogicalFilter it && beneath == 0) {
-      return correlated == 1
+      return (correlated == 1 && asksForATablesRows(asker))
           || RelOptUtil.conjunctions(it.getCondition()).stream()
               .filter(RexUtil::containsCorrelation)
               .allMatch(PlainSubqueries::comparesStrictly);
@@ -147,7 +148,18 @@ final class PlainSubqueries {
             || node instanceof LogicalAggregate
             || (mayLimit && node instanceof LogicalSort it && it.offset == null))
         && beneath == Rels.references(node, row).size()
-        && onlyFilters(node.getInput(0), row, mayLimit);
+        && onlyFilters(node.getInput(0), asker, mayLimit);
+  }
+
+  /**
+   * Calcite takes a column for NOT NULL once a join or a filter has used it, though it may be NULL.
+   */
+  private static boolean asksForATablesRows(RelNode asker) {
+    return Rels.subqueries(asker).size() <= 1
+        && Rels.all(asker.getInput(0))
+            .allMatch(it ->
+                it.getInputs().isEmpty()
+                    || (it instanceof LogicalProject && !Rels.hasSubquery(it)));
   }
 
   private static boolean comparesStrictly(RexNode term) {
