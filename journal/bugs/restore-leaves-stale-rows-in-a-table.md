@@ -27,3 +27,5 @@ A new tester, a model, found nine ways in which the first version damaged a tabl
 A node that stalls after that last check can still commit late, if the operator resumes without repeating the command. A rewind also leaves a mark now, which a restore and a later fork look for, and a repair takes it for the pipeline's own writing. Only the tester's scripts have run those, and the fence.
 
 The same tester found that rows were taken back though their input had gone. `RereadCheck` now looks first at Kafka's offsets, slots and followed files.
+
+A second tester, a model, found three more, which only its scripts show. A step back left out rows that a cascade had deleted, PostgreSQL set a rewind's own rows aside, and Iceberg could not prove that it still had an old rewind. All are mended.

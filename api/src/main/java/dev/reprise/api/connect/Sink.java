@@ -33,6 +33,14 @@ public interface Sink extends Closeable {
       return publisher.replaceFirst("\\.(rewind|\\p{XDigit}{8}-\\p{XDigit}{4})$", "");
     }
 
+    /**
+     * Whether it only puts a place back as it was. Its epochs are times, and none builds on
+     * another.
+     */
+    public static boolean rewinds(String publisher) {
+      return publisher.endsWith(".rewind");
+    }
+
     /** For a test of a sink, in which every epoch is the pipeline's own. */
     public Output(String publisher, long epoch, Instant committed, List<Part> parts) {
       this(publisher, epoch, committed, parts, (_, _) -> {});

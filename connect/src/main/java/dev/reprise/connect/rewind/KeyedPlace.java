@@ -196,7 +196,7 @@ public final class KeyedPlace {
         SavedTable.read(store, copy.later(), sides.later()::add);
         published.between(copy.epoch(), epoch, sides.later()::add);
       }
-      String others = read(sides.held()::add);
+      boolean alone = read(sides.held()::add).equals(copy == null ? "" : copy.others());
       ReadableSink.Stakes found = requireNonNull(stakes);
       if (!published.areAt(url) && sides.held().count() > 0) {
         throw new IllegalArgumentException(
@@ -214,12 +214,12 @@ public final class KeyedPlace {
           && !changedByAFork
           && OutputUrl.parse(url).lostUntil() == 0
           && published.since(epoch, terms.undoneUntil(), sides.undone()::add)) {
-        keys = TableDifference.Keys.UNDONE;
+        keys = alone ? TableDifference.Keys.UNDONE : TableDifference.Keys.WRITTEN;
       }
       difference.compare(sides, keys);
       if (terms.unshared() || difference.differing() == 0) {
         return;
-      } else if (!others.equals(copy == null ? "" : copy.others())) {
+      } else if (!alone) {
         throw new IllegalArgumentException(
             "%d of its keys have changed, and another writer may have changed some. If none has, add --tables rewind"
                 .formatted(difference.differing()));

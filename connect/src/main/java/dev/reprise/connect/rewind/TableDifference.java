@@ -65,6 +65,8 @@ final class TableDifference implements Closeable {
   enum Keys {
     /** Only those on the side of what is undone have changed. */
     UNDONE,
+    /** So may those that were there before, as by a deletion that cascades. */
+    WRITTEN,
     /** Any may have changed. */
     ANY,
     /**
@@ -124,7 +126,9 @@ final class TableDifference implements Closeable {
       return false;
     }
     Set<ByteBuffer> all = new LinkedHashSet<>();
-    (keys == Keys.UNDONE ? List.of(undone) : List.of(held, copied, later))
+    (keys == Keys.UNDONE
+            ? List.of(undone)
+            : List.of(keys == Keys.WRITTEN ? undone : held, copied, later))
         .forEach(it -> all.addAll(it.last.keySet()));
     for (ByteBuffer key : all) {
       KeyValue has = held.last.get(key);

@@ -276,7 +276,10 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
   private void refuse(
       OwnTables own, String publisher, TableRow row, RowSchema schema, String reason)
       throws SQLException {
-    if (!setsAside) {
+    if (Output.rewinds(publisher)) {
+      throw new SQLException(
+          "the table %s refuses the earlier row %s: %s".formatted(url.table, row.id(), reason));
+    } else if (!setsAside) {
       throw new SQLException(
           "the table %6$s refuses the row %s: %s. Change the table so that it takes the row, or have such rows go to the table %s: add refused=set-aside to the URL with `reprise upgrade %s --out %s=URL --redirect %5$s`"
               .formatted(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * expires. But a rollback leaves properties alone, so a second one names the epoch's snapshot, and
  * the note counts only while the table is known to descend from that.
  */
-record EpochNote(String writer) {
+record EpochNote(String writer, boolean onlyFences) {
   /** In the summary of each snapshot of a commit. */
   static final String EPOCH = "reprise.epoch";
 
@@ -90,6 +90,9 @@ record EpochNote(String writer) {
       return new Finding(null, null);
     }
     PublishedEpoch noted = parse(text);
+    if (onlyFences) { // Nothing depends on the table still having that epoch.
+      return new Finding(noted, null);
+    }
     Position own = positionOf(noted.epoch(), table);
     if (own == null) {
       return new Finding(noted, null);

@@ -209,7 +209,7 @@ final class IcebergSink implements PreparingSink, ReadableSink, Sink.Marks {
   }
 
   private EpochNote noteOf(String publisher) {
-    return new EpochNote(publisher + "." + output);
+    return new EpochNote(publisher + "." + output, Output.rewinds(publisher));
   }
 
   @Override
