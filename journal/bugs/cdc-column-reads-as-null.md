@@ -10,6 +10,6 @@
 
 **Test.** `PostgresIT.aColumnThatTheChangesLackIsNotReadAsNull`, which fails without the fix.
 
-**What failed on the way.** An option in the URL would have stopped nodes of 0.5.0. Taking the name in lower case would have made a running pipeline retract values where it had added NULLs.
+**What failed on the way.** An option in the URL would have stopped nodes of 0.5.0. Taking the name in lower case would have made a running pipeline retract values where it had added NULLs. A tester, a model, then found that a backlog from before a renaming still gave NULLs under `altered=ignore`. `ExpectedColumns` now knows such a column by its place, and stops if a dropped column leaves that in doubt. `TableWatchTest.aBacklogFromBeforeAColumnHadItsNameGivesItsValuesOrStops` fails without that.
 
 **Cost.** A running script that reads such a column stops once it is compiled anew. A Java pipeline's nullable field is not checked, as in any JSON.

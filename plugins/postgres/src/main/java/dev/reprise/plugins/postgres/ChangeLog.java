@@ -29,8 +29,10 @@ final class ChangeLog {
   private final ChangeQueue queue;
   private final AtomicLong committed;
   private final TableWatch watch;
+  private final ExpectedColumns expected;
   private ChangePosition position;
   private @Nullable ChangeJson json;
+  private @Nullable String unreadable;
 
   private boolean inTransaction;
   private Landmark commit;
@@ -57,7 +59,9 @@ final class ChangeLog {
       PrimaryKey key,
       ChangeQueue queue,
       AtomicLong committed,
-      TableWatch watch) {
+      TableWatch watch,
+      ExpectedColumns expected) {
+    this.expected = expected;
     this.stream = stream;
     this.control = control;
     this.table = table;
@@ -193,7 +197,9 @@ final class ChangeLog {
       types.add(Integer.toUnsignedLong(message.getInt()));
       message.getInt();
     }
-    json = new ChangeJson(control, table, names, types);
+    List<String> given = new ArrayList<>(names);
+    unreadable = expected.rename(given, table, control);
+    json = new ChangeJson(control, table, given, types);
     if (!repeated && !isAllCopied() && changes >= position.skip()) {
       List<String> columns =
           IntStream.range(0, names.size())
@@ -228,6 +234,9 @@ final class ChangeLog {
     before = wasCopied(before) ? null : before;
     after = wasCopied(after) ? null : after;
     if (before != null || after != null) {
+      if (unreadable != null) {
+        throw new IllegalArgumentException(unreadable);
+      }
       char operation = before == null ? 'c' : after == null ? 'd' : 'u';
       add(
           requireNonNull(json)

@@ -43,7 +43,7 @@ final class ChangeSource implements Source {
   private final TableWatch watch;
   private final Duration patience;
   private final AtomicLong committed = new AtomicLong();
-  private List<String> expected = List.of();
+  private ExpectedColumns expected = new ExpectedColumns(List.of());
   private volatile @Nullable String holdUp;
   private final List<Thread> reading = new ArrayList<>();
 
@@ -92,23 +92,7 @@ final class ChangeSource implements Source {
 
   @Override
   public void expect(List<String> columns) {
-    expected = columns;
-  }
-
-  /** Any other would be null in every row. */
-  private void checkColumns(PostgresTable table) {
-    List<String> given =
-        table.columns().stream()
-            .filter(it -> !it.generated())
-            .map(PostgresTable.Column::name)
-            .toList();
-    for (String column : expected) {
-      if (!given.contains(column)) {
-        throw new IllegalArgumentException(
-            "the changes of %s have no column '%s'; they have %s. Case counts, and generated columns are left out"
-                .formatted(table.name(), column, given));
-      }
-    }
+    expected = new ExpectedColumns(columns);
   }
 
   /** The slot is made later, since a pipeline that is refused would leave it holding the log. */
@@ -118,7 +102,7 @@ final class ChangeSource implements Source {
       PostgresTable table = PostgresTable.read(connection, url.table).stored();
       var _ = PrimaryKey.of(connection, table);
       Sql.run(connection, "TABLE " + table.quoted() + " LIMIT 0");
-      checkColumns(table);
+      expected.check(table);
       slot.check(connection, table);
       var _ = watch.first(connection);
       connect(url, FOR_REPLICATION).close();
@@ -240,7 +224,7 @@ final class ChangeSource implements Source {
             var _ = watch.follow(control, queue.end());
           }
           PostgresTable table = PostgresTable.read(control, url.table);
-          checkColumns(table);
+          expected.check(table);
           slot.publish(control, table, queue.end().isStart());
           if (queue.end().isStart()) {
             begin(control, origin, queue);
@@ -295,7 +279,7 @@ final class ChangeSource implements Source {
       // Only now can nobody else move it.
       slot.checkHolds(control, queue.end());
       holdUp = null;
-      done = new ChangeLog(stream, control, table, key, queue, committed, watch).run();
+      done = new ChangeLog(stream, control, table, key, queue, committed, watch, expected).run();
     }
     slot.advance(control, done);
   }

@@ -28,6 +28,7 @@ abstract class FollowedTable {
   final String table = "t" + ++tables;
   final List<JsonNode> changes = new ArrayList<>();
   final Map<String, String> options = new HashMap<>(Map.of("user", "postgres"));
+  List<String> expected = List.of();
   int port = server.port();
   Source source;
   Source.Reader reader;
@@ -81,6 +82,7 @@ abstract class FollowedTable {
   void open(Cursor from) throws IOException {
     close();
     source = newSource();
+    source.expect(expected);
     reader = source.open(partition(ChangePosition.of(from).copying() ? "rows" : "changes"), from);
   }
 

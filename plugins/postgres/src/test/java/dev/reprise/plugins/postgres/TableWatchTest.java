@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.fixtures.PostgresServer;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -165,5 +166,30 @@ class TableWatchTest extends FollowedTable {
         "CREATE TABLE # (id int PRIMARY KEY %s); ALTER TABLE # REPLICA IDENTITY FULL; %s"
             .formatted(key, more));
     assertThatIllegalArgumentException().isThrownBy(newSource()::plan).withMessageContaining(words);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE # RENAME v TO w | 5
+          ALTER TABLE # ADD w int | 0
+          ALTER TABLE # DROP v, ADD w int |
+          """)
+  void aBacklogFromBeforeAColumnHadItsNameGivesItsValuesOrStops(String migration, Integer value)
+      throws Exception {
+    followOneRow();
+    close();
+    sql("INSERT INTO # VALUES (2, 5); " + migration);
+    options.put("altered", "ignore");
+    expected = List.of("id", "w");
+    open(reader.cursor());
+    if (value == null) {
+      assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("'w'");
+    } else {
+      readUpTo(2);
+      assertThat(changes.getLast().at("/after/w").asInt()).isEqualTo(value);
+    }
   }
 }
