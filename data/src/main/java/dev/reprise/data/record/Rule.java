@@ -69,9 +69,6 @@ public enum Rule {
    */
   CONVERSIONS(6),
 
-  /** A call's many results are not made again for a large table that the code keeps. */
-  KEPT_TABLES(6),
-
   /** Text, CSV and Protobuf refuse half a surrogate pair, for which they wrote a question mark. */
   WHOLE_CHARACTERS(6),
   /** A script's lookup waits for its table, and for no watermark of its other input. */

@@ -66,8 +66,6 @@ final class Notes {
   private final boolean follows;
   private final @Nullable Set<Object> seen;
   private final long budget;
-  private Set<Object> passedOver = Set.of();
-  private boolean passesOpaque;
   private long stepsLeft;
   private int depth;
   private @Nullable Part first;
@@ -92,32 +90,9 @@ final class Notes {
    *
    * @param budget how many references it may follow
    * @param eachOnce whether to remember the objects, which is slow but copes with cycles
-   * @param passedOver objects that it need not read
    */
-  static Notes of(
-      PartReaders readers,
-      @Nullable Object value,
-      long budget,
-      boolean eachOnce,
-      Set<Object> passedOver) {
+  static Notes of(PartReaders readers, @Nullable Object value, long budget, boolean eachOnce) {
     var notes = new Notes(readers, budget, true, eachOnce);
-    notes.passedOver = passedOver;
-    return read(value, notes);
-  }
-
-  /** Likewise, but it reads around the objects whose changes can't be seen. */
-  static Notes ofKept(PartReaders readers, Object value, long budget) {
-    var notes = new Notes(readers, budget, true, true);
-    notes.passesOpaque = true;
-    return read(value, notes);
-  }
-
-  /** The objects that could change, if it has remembered them. */
-  Set<Object> objects() {
-    return seen == null ? Set.of() : seen;
-  }
-
-  private static Notes read(@Nullable Object value, Notes notes) {
     notes.follow(value);
     for (Part part = notes.first; part != null; part = part.next) {
       part.firstNumber = notes.numberCount;
@@ -271,9 +246,7 @@ final class Notes {
     PartReader reader = readers.of(held);
     if (reader == PartReaders.FIXED
         || (first != null && first.object == held)
-        || (!passedOver.isEmpty() && passedOver.contains(held))
-        || (seen != null && !seen.add(held))
-        || (passesOpaque && reader == PartReaders.OPAQUE)) {
+        || (seen != null && !seen.add(held))) {
       return;
     }
     if (reader.isFrozen() && depth < MOST_NESTED_CALLS) {

@@ -1,6 +1,5 @@
 package dev.reprise.engine.values;
 
-import dev.reprise.data.record.Rule;
 import dev.reprise.effects.CallTape;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -62,8 +61,6 @@ public final class Remaking {
   private final Abandoned unwinding = new Abandoned();
   private final HandedRecords deliveries = new HandedRecords();
   private final PartReaders readers;
-  private final KeptTables tables;
-  private final boolean findsTables;
   private final Runnable onRemake;
   private Guard[] guards = {};
   private CallTape tape = new CallTape();
@@ -83,11 +80,8 @@ public final class Remaking {
   /** The last record that this run has made again. It needs no more comparing. */
   private @Nullable Object repeated;
 
-  public Remaking(Runnable onRemake, int rules) {
-    readers =
-        Rule.HIDDEN_CHANGES.isIn(rules) ? PartReaders.CURRENT : PartReaders.BLIND_TO_AVRO_FIXED;
-    tables = new KeptTables(readers);
-    findsTables = Rule.KEPT_TABLES.isIn(rules);
+  public Remaking(Runnable onRemake, boolean seesAvroFixed) {
+    readers = seesAvroFixed ? PartReaders.CURRENT : PartReaders.BLIND_TO_AVRO_FIXED;
     this.onRemake = onRemake;
   }
 
@@ -112,7 +106,6 @@ public final class Remaking {
     } finally {
       tape.stop();
       deliveries.clear();
-      tables.clear();
       collecting = null;
       collectNext.clear();
       difference = null;
@@ -214,9 +207,6 @@ public final class Remaking {
         mismatch = new Mismatch(expected, record);
         throw abandon();
       }
-      if (findsTables && record != null && !expected.isComplete()) {
-        tables.madeTwice(expected, record, delivery, WITNESS_BUDGET / 2);
-      }
     }
     repeated = record;
     if (!deliveries.isFinished(delivery)) {
@@ -239,7 +229,6 @@ public final class Remaking {
   }
 
   private @Nullable Object witnessed(Guard guard, @Nullable Object record, boolean isNew) {
-    tables.check();
     Witness witness = witness(record);
     Witness spare = isNew ? guard.takeSpareFor(record) : null;
     guard.watching = guard.check == Guard.Check.UNCHANGED ? witness : null;
@@ -275,7 +264,7 @@ public final class Remaking {
   }
 
   private Witness witness(@Nullable Object record) {
-    return Witness.of(readers, record, (long) WITNESS_BUDGET + next, tables.parts());
+    return Witness.of(readers, record, (long) WITNESS_BUDGET + next);
   }
 
   /** Ends a delivery, whose steps threw {@code failure} unless that is null. */
@@ -285,7 +274,6 @@ public final class Remaking {
     }
     if (collecting == null) {
       finish(guard, failure);
-      tables.check();
     }
     if (guard.watching == null || guard.watching.provesUnchanged()) {
       return;

@@ -27,7 +27,6 @@ final class TwoMakings {
   private final @Nullable Notes ofFirst;
   private final Set<Object> compared = Collections.newSetFromMap(new IdentityHashMap<>(0));
   private int count;
-  private @Nullable Set<Object> inBoth;
   private final Deque<Pair> waiting = new ArrayDeque<>();
 
   /** The notes, if any, say how the first making was before a step had it. */
@@ -51,18 +50,7 @@ final class TwoMakings {
     return false;
   }
 
-  /** The outermost objects that both makings hold. */
-  Set<Object> common(@Nullable Object first, Object second) {
-    Set<Object> found = Collections.newSetFromMap(new IdentityHashMap<>());
-    inBoth = found;
-    var _ = differ(first, second);
-    return found;
-  }
-
   private void add(@Nullable Object first, @Nullable Object second) {
-    if (inBoth != null && first != null && first == second) {
-      inBoth.add(first);
-    }
     if (first != second && !(first instanceof String text && text.equals(second))) {
       waiting.push(new Pair(first, second));
     }

@@ -1,6 +1,5 @@
 package dev.reprise.engine.values;
 
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,25 +16,19 @@ record Witness(
     @Nullable Snapshot snapshot) {
   record Snapshot(FlatReader reader, Object copy) {}
 
-  static Witness of(
-      PartReaders readers, @Nullable Object value, long budget, Set<Object> passedOver) {
+  static Witness of(PartReaders readers, @Nullable Object value, long budget) {
     return value != null && readers.of(value) instanceof FlatReader flat
         ? new Witness(readers, value, null, new Snapshot(flat, flat.snapshot(value)))
-        : of(readers, value, budget, false, passedOver);
+        : of(readers, value, budget, false);
   }
 
   private static Witness of(
-      PartReaders readers,
-      @Nullable Object value,
-      long budget,
-      boolean eachOnce,
-      Set<Object> passedOver) {
+      PartReaders readers, @Nullable Object value, long budget, boolean eachOnce) {
     try {
-      return new Witness(
-          readers, value, Notes.of(readers, value, budget, eachOnce, passedOver), null);
+      return new Witness(readers, value, Notes.of(readers, value, budget, eachOnce), null);
     } catch (RuntimeException e) {
       return e instanceof Notes.Incomplete it && it.spent && !eachOnce
-          ? of(readers, value, budget, true, passedOver)
+          ? of(readers, value, budget, true)
           : new Witness(readers, value, null, null);
     }
   }
@@ -44,6 +37,7 @@ record Witness(
     return notes != null || snapshot != null;
   }
 
+  /** It may be asked only once. */
   boolean provesUnchanged() {
     if (snapshot != null && value != null) {
       return snapshot.reader.matches(value, snapshot.copy);

@@ -3,7 +3,6 @@ package dev.reprise.engine.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -46,13 +45,10 @@ class FlatWitnessTest {
     var random = new Random(1);
     for (int i = 0; i < 5000; i++) {
       Flat value = new Flat(0).changed(random);
-      Witness flat = Witness.of(PartReaders.CURRENT, value, 100, Set.of());
+      Witness flat = Witness.of(PartReaders.CURRENT, value, 100);
       var general =
           new Witness(
-              PartReaders.CURRENT,
-              value,
-              Notes.of(PartReaders.CURRENT, value, 100, false, Set.of()),
-              null);
+              PartReaders.CURRENT, value, Notes.of(PartReaders.CURRENT, value, 100, false), null);
       assertThat(flat.snapshot()).isNotNull();
       value.changed(random);
       Flat again = random.nextInt(8) == 0 ? value : new Flat(random.nextInt(8) / 7).changed(random);
