@@ -22,7 +22,7 @@ import java.util.TreeMap;
 
 /**
  * What a pipeline published before a range, an epoch at a time and the newest first. It ends at an
- * epoch with no capture. Such a one keeps no output, or stands for a repair or a fork, before which
+ * epoch with no capture, unless it published nothing. Such a one keeps no output, or stands for a repair or a fork, before which
  * the sinks hold other lines than the store does.
  */
 final class EarlierLines {
@@ -57,7 +57,7 @@ final class EarlierLines {
         || archive
             .history()
             .epoch(epoch - 1)
-            .filter(it -> it.status() == Epoch.Status.LISTED)
+            .filter(it -> it.status() == Epoch.Status.LISTED || isSilentGap(it))
             .isEmpty()) {
       return false;
     }
@@ -68,6 +68,10 @@ final class EarlierLines {
     return true;
   }
 
+  private static boolean isSilentGap(Epoch epoch) {
+    return epoch.status() == Epoch.Status.GAP && !epoch.isRestored()  && epoch.sizes().outputBytes() == 0;
+  }
+
   /** Whether every line has been given that the pipeline wrote to a table before the range. */
   boolean hasGivenAll(String table) {
     return epoch == 1 && !rekeyed.contains(table);
@@ -76,7 +80,8 @@ final class EarlierLines {
   /** Gives each task's lines in the order that it wrote them. */
   void forEachLine(Listener listener) throws IOException {
     Epoch at = archive.history().epoch(epoch).orElseThrow();
-    for (TaskSnapshot task : archive.manifest().snapshots(at)) {
+    if (isSilentGap(at)) { return; }
+for (TaskSnapshot task : archive.manifest().snapshots(at)) {
       for (String output : task.staged().stream().map(StagedPart::output).distinct().toList()) {
         for (String table : tables.holding(archive.history(), at, output)) {
           if (!wanted.contains(table) || rekeyed.contains(table)) {
