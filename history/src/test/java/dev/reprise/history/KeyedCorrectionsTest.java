@@ -1,6 +1,5 @@
 package dev.reprise.history;
 
-import dev.reprise.store.manifest.Epoch;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -336,11 +335,16 @@ class KeyedCorrectionsTest {
   @Test
   void anEarlierGapThatPublishedNothingHidesNoValue() throws Exception {
     try (var run = new Recording(dir, 1, Script.class)) {
-      commit(run.start(1, Set.of("in", "ledger")), List.of(new Script.Step("", "", ""))); run.stop();
-      run.append(new Entry.EpochCommitted(1, 2, 0, run.history.snapshots()), new Entry.Gap(2, Map.of("in", "lost", "ledger", "lost")), new Entry.Published(2));
+      commit(run.start(1, Set.of("in", "ledger")), List.of(new Script.Step("", "", "")));
+      run.stop();
+      run.append(
+          new Entry.EpochCommitted(1, 2, 0, run.history.snapshots()),
+          new Entry.Gap(2, Map.of("in", "lost", "ledger", "lost")),
+          new Entry.Published(2));
       commit(run.start(1, Set.of("in", "ledger")), List.of(new Script.Step("", "a1", "")));
 
-      assertThat(attempt(run.stop(), 3).unverified()).isEmpty(); assertThat(only("add")).singleElement().matches(it -> it.has("undoes"));
+      assertThat(attempt(run.stop(), 3).unverified()).isEmpty();
+      assertThat(only("add")).singleElement().matches(it -> it.has("undoes"));
     }
   }
 }

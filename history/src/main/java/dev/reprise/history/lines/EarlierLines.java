@@ -22,8 +22,8 @@ import java.util.TreeMap;
 
 /**
  * What a pipeline published before a range, an epoch at a time and the newest first. It ends at an
- * epoch with no capture, unless it published nothing. Such a one keeps no output, or stands for a repair or a fork, before which
- * the sinks hold other lines than the store does.
+ * epoch with no capture, unless it published nothing. Such a one keeps no output, or stands for a
+ * repair or a fork, before which the sinks hold other lines than the store does.
  */
 final class EarlierLines {
   interface Listener {
@@ -69,7 +69,9 @@ final class EarlierLines {
   }
 
   private static boolean isSilentGap(Epoch epoch) {
-    return epoch.status() == Epoch.Status.GAP && !epoch.isRestored()  && epoch.sizes().outputBytes() == 0;
+    return epoch.status() == Epoch.Status.GAP
+        && !epoch.isRestored()
+        && epoch.sizes().outputBytes() == 0;
   }
 
   /** Whether every line has been given that the pipeline wrote to a table before the range. */
@@ -80,8 +82,10 @@ final class EarlierLines {
   /** Gives each task's lines in the order that it wrote them. */
   void forEachLine(Listener listener) throws IOException {
     Epoch at = archive.history().epoch(epoch).orElseThrow();
-    if (isSilentGap(at)) { return; }
-for (TaskSnapshot task : archive.manifest().snapshots(at)) {
+    if (isSilentGap(at)) {
+      return;
+    }
+    for (TaskSnapshot task : archive.manifest().snapshots(at)) {
       for (String output : task.staged().stream().map(StagedPart::output).distinct().toList()) {
         for (String table : tables.holding(archive.history(), at, output)) {
           if (!wanted.contains(table) || rekeyed.contains(table)) {
