@@ -29,3 +29,4 @@ A node that stalls after that last check can still commit late, if the operator 
 The same tester found that rows were taken back though their input had gone. `RereadCheck` now looks first at Kafka's offsets, slots and followed files.
 
 A second tester, a model, found three more, which only its scripts show. A step back left out rows that a cascade had deleted, PostgreSQL set a rewind's own rows aside, and Iceberg could not prove that it still had an old rewind. All are mended.
+It also found that one node's fast clock failed the next rewind, which now takes a later epoch if its own was skipped.

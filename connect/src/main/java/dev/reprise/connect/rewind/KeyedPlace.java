@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.api.Message;
+import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The place of an output in which a record replaces the earlier ones of its key. Calls block. */
@@ -170,12 +172,27 @@ public final class KeyedPlace {
           marks.write(mark.family(), publisher, new String(Json.bytes(mark), UTF_8));
         }
         changes.wasRead = false;
-        sink.publish(new Sink.Output(publisher, begun.toEpochMilli(), begun, List.of(changes)));
+        publish(publisher, begun, changes);
         if (!changes.wasRead) {
           throw new IOException("another command has put it back meanwhile");
         }
       }
       return difference.differing();
+    }
+  }
+
+  /**
+   * An earlier rewind's node may have had a faster clock. The changes themselves refuse to be read
+   * late.
+   */
+  private void publish(String publisher, Instant begun, Undoing changes) throws IOException {
+    var newest = new AtomicLong(begun.toEpochMilli());
+    Sink.Commits seen = (epoch, _) -> newest.accumulateAndGet(epoch, Math::max);
+    sink.publish(new Sink.Output(publisher, newest.get(), begun, List.of(changes), seen));
+    if (!changes.wasRead) {
+      var last = sink instanceof BatchSink batches ? batches.lastPublished(publisher) : null;
+      long next = Math.max(newest.get(), last == null ? 0 : last.epoch()) + 1;
+      sink.publish(new Sink.Output(publisher, next, begun, List.of(changes), seen));
     }
   }
 
