@@ -91,6 +91,8 @@ class FamilyPlacesTest {
     long copy = manifest.read().lastEpoch();
     eventually(() -> {
       client.purge("p", Instant.EPOCH, Instant.now());
+      // The next change says what has been collected.
+      client.hold("p", Instant.EPOCH, Instant.EPOCH, Instant.now().plusSeconds(600));
       return manifest.read().epoch(copy - 1).isEmpty();
     });
     assertThatIllegalArgumentException()
