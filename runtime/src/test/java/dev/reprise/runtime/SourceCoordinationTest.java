@@ -18,7 +18,7 @@ class SourceCoordinationTest {
     var urls = Map.of("customers", "" + in, "archive", in + "?continues=customers", "live", url);
     var ended = new InputProgress(true, Long.MIN_VALUE, null, Map.of());
     var reading = new InputProgress(false, 7, null, Map.of());
-    try (var source = new Connectors("p", null).source("live", url)) {
+    try (var source = new Connectors("p", Connectors.class.getClassLoader()).source("live", url)) {
       var live = new SourceCoordination("live", InputUrl.parse(url).order(), urls, source, true);
 
       live.start(Map.of("customers", reading, "archive", ended));
