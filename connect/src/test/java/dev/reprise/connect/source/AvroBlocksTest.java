@@ -63,7 +63,9 @@ class AvroBlocksTest {
     List<Long> read = new ArrayList<>();
     Source.Cursor at = Source.Cursor.START;
     for (Source.Status status = null; status != Source.Status.ENDED; ) {
-      try (var source = new Connectors("p", Connectors.class.getClassLoader()).source("in", in.toString(), AVRO)) {
+      try (var source =
+          new Connectors("p", Connectors.class.getClassLoader())
+              .source("in", in.toString(), AVRO)) {
         Source.Reader reader = source.open(source.plan().getFirst(), at);
         for (int before = read.size();
             read.size() - before < 10 && status != Source.Status.ENDED; ) {
@@ -230,8 +232,12 @@ class AvroBlocksTest {
   @ValueSource(booleans = {false, true})
   void anEditOfWhatWasTakenOfABlockStopsTheReading(boolean restarted) throws IOException {
     write("a.avro");
-    try (var source = new Connectors("p", Connectors.class.getClassLoader()).source("in", in.toString(), AVRO);
-        var next = new Connectors("p", Connectors.class.getClassLoader()).source("in", in.toString(), AVRO)) {
+    try (var source =
+            new Connectors("p", Connectors.class.getClassLoader())
+                .source("in", in.toString(), AVRO);
+        var next =
+            new Connectors("p", Connectors.class.getClassLoader())
+                .source("in", in.toString(), AVRO)) {
       Source.Partition file = source.plan().getFirst();
       Source.Reader first = source.open(file, Source.Cursor.START);
       for (int i = 0; i < 3; i++) {

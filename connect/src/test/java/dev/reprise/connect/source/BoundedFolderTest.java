@@ -43,7 +43,8 @@ class BoundedFolderTest {
   }
 
   private Source source() throws IOException {
-    return new Connectors("p", Connectors.class.getClassLoader()).source("in", in + options, encoding);
+    return new Connectors("p", Connectors.class.getClassLoader())
+        .source("in", in + options, encoding);
   }
 
   private List<Source.Partition> plan() throws IOException {

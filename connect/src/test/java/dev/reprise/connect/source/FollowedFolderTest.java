@@ -463,7 +463,8 @@ class FollowedFolderTest {
   @Test
   void aSecondNameIsNotPlanned() throws IOException {
     Files.createLink(in.resolve("b"), Files.write(in.resolve("a"), lines(0, 3)));
-    try (var source = new Connectors("p", Connectors.class.getClassLoader()).source("in", run.url)) {
+    try (var source =
+        new Connectors("p", Connectors.class.getClassLoader()).source("in", run.url)) {
       assertThat(source.plan()).singleElement().matches(it -> it.name().equals("a"));
     }
   }
@@ -779,7 +780,9 @@ class FollowedFolderTest {
   @Test
   void aHardLinkIsKnownThoughItsFilesIdChanges() throws IOException {
     Files.createLink(in.resolve("a"), Files.write(in.resolve("b"), lines(0, 3)));
-    try (var source = (FolderSource) new Connectors("p", Connectors.class.getClassLoader()).source("in", run.url);
+    try (var source =
+            (FolderSource)
+                new Connectors("p", Connectors.class.getClassLoader()).source("in", run.url);
         var engine = new StateEngine(run.store, null, 64 << 20, 0);
         var ledger = new Ledger(engine, null, _ -> "unused")) {
       ledger.restore(List.of(), new Share(run.start(1).plan.tasks().getFirst()));

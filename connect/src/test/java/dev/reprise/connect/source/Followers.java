@@ -225,7 +225,9 @@ final class Followers implements AutoCloseable {
           objects != null
               ? new FolderSource(
                   objects.get(), true, FolderUrl.lost(url), _ -> true, encoding, FileChoices.NONE)
-              : (FolderSource) new Connectors("p", Connectors.class.getClassLoader()).source("in", url, encoding);
+              : (FolderSource)
+                  new Connectors("p", Connectors.class.getClassLoader())
+                      .source("in", url, encoding);
       seen =
           new SeenFiles(
               "in",
