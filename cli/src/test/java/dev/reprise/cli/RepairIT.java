@@ -36,6 +36,20 @@ class RepairIT {
   }
 
   @Test
+  void aRepairDoesNotStartFromStateThatMeantSomethingElseToAnEarlierVersion() throws Exception {
+    submit();
+    cross(false, 20);
+    long first = history().lastEpoch() + 1;
+    cross(false, 20);
+    shell.ok("upgrade", "tolls", "--set", "region=n", "--keep-state", "bill");
+    cross(false, 20);
+
+    assertThat(shell.run("repair", "tolls", "--set", "region=n", "--from-epoch", first, "--apply", "-o", "no").err())
+        .contains("would misread the state", "--keep-state bill");
+    assertThat(dir.resolve("no")).doesNotExist();
+  }
+
+  @Test
   void theStateOfAWholeRepairIsCheckedAgainstOtherParameters() throws Exception {
     submit();
     cross(false, 20);

@@ -126,6 +126,13 @@ final class RestoreCheck {
             .toList();
   }
 
+  private boolean sharesASlotOrGroup() throws IOException {
+    return !sharedWithOriginal(Set.of()).isEmpty()
+        || (StoreCopy.isSetApart(store)
+            && history.version().submission().inputs().values().stream()
+                .anyMatch(it -> !InputHandover.ownOptions(it).isEmpty()));
+  }
+
   private static String needsVouching(String input) {
     return "Nothing is sure to list all the files that input '%s' read since the backup, so any that have been deleted would be skipped unnoticed. Put back every file that came or grew since then, and add --inputs-whole."
         .formatted(input);
@@ -148,6 +155,10 @@ final class RestoreCheck {
               objections.add(
                   "The store was not just moved: it lacks an epoch %d that %s committed. Leave out --moved."
                       .formatted(it.epoch(), it.pipeline())));
+      if (!history.ended() && sharesASlotOrGroup()) {
+        objections.add(
+            "The store has a secret of its own, so its original may still be running, whose replication slot or consumer group this pipeline would take. Leave out --moved.");
+      }
       refuse(objections);
       return new Request.Restore(name, history.version().request(), null);
     }

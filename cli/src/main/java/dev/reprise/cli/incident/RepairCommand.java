@@ -109,10 +109,7 @@ public final class RepairCommand extends PipelineCommand {
       CapturedMeanings.check(
           store, history, options.jar(), options.answers.read().parameters(), options.kept);
     }
-    String misreading =
-        history.ended()
-            ? options.misreading(store, history, range.in(history).first(), true)
-            : null;
+    String misreading = options.misreading(store, history, range.in(history).first(), true);
     if (misreading != null) {
       throw new CannotVerify("can't repair: " + misreading);
     }

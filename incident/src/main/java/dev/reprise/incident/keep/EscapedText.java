@@ -2,36 +2,68 @@ package dev.reprise.incident.keep;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.replay.describe.Trees;
 import java.net.URLDecoder;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A text as it reads once the escapes of JSON and of URLs are undone. */
+/** A text as it may read once the escapes of JSON and of URLs are undone, a layer at a time. */
 final class EscapedText {
-  private static final Pattern PIECE =
-      Pattern.compile(
-          "(?is)\\\\+u(\\p{XDigit}{4})|\\\\+([\"/])|(%[0-7]\\p{XDigit}|%[c-f]\\p{XDigit}(?:%[89ab]\\p{XDigit})+|\\+)");
+  private static final Pattern JSON = Pattern.compile("\\\\(?:u\\p{XDigit}{4}|[\"/\\\\bfnrt])");
+  private static final String PERCENT =
+      "(?i)%[0-7]\\p{XDigit}|%[c-f]\\p{XDigit}(?:%[89ab]\\p{XDigit})+";
+
+  /** A plus is itself in a URL's path, and a space in its query. */
+  private static final List<Pattern> URLS =
+      List.of(Pattern.compile(PERCENT), Pattern.compile(PERCENT + "|\\+"));
 
   private EscapedText() {}
 
-  static String plain(String text) {
-    return PIECE.matcher(text).replaceAll(it -> Matcher.quoteReplacement(meaning(it)));
+  /** All that a text may say, with the text itself. */
+  static Set<String> readings(String text) {
+    Set<String> readings = new HashSet<>();
+    edit(
+        text,
+        it -> {
+          readings.add(it);
+          return it;
+        });
+    return readings;
   }
 
   private static String meaning(MatchResult escape) {
-    return escape.group(1) != null
-        ? String.valueOf((char) Integer.parseInt(escape.group(1), 16))
-        : escape.group(2) != null ? escape.group(2) : URLDecoder.decode(escape.group(), UTF_8);
+    return escape.group().startsWith("\\")
+        ? Trees.of('"' + escape.group() + '"').asText()
+        : URLDecoder.decode(escape.group(), UTF_8);
   }
 
   /**
-   * Edits what a text says. An escape stays where the edit, which must keep the length, has left
-   * its character alone.
+   * Edits each reading of a text. An escape stays where the edit, which must keep the length, has
+   * left its character alone.
    */
   static String edit(String text, UnaryOperator<String> edit) {
-    String was = plain(text);
+    return throughJson(
+        text,
+        layer -> {
+          String edited = edit.apply(layer);
+          for (Pattern url : URLS) {
+            edited = behind(url, edited, it -> throughJson(it, edit));
+          }
+          return edited;
+        });
+  }
+
+  private static String throughJson(String text, UnaryOperator<String> edit) {
+    return behind(JSON, edit.apply(text), it -> throughJson(it, edit));
+  }
+
+  private static String behind(Pattern escapes, String text, UnaryOperator<String> edit) {
+    String was = escapes.matcher(text).replaceAll(it -> Matcher.quoteReplacement(meaning(it)));
     String is = was.equals(text) ? was : edit.apply(was);
     if (is.equals(was) || is.length() != was.length()) {
       return text;
@@ -39,7 +71,7 @@ final class EscapedText {
     var out = new StringBuilder();
     int read = 0;
     int at = 0;
-    for (MatchResult escape : PIECE.matcher(text).results().toList()) {
+    for (MatchResult escape : escapes.matcher(text).results().toList()) {
       int start = at + escape.start() - read;
       String meant = meaning(escape);
       out.append(is, at, start);

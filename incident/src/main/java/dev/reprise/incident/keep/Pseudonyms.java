@@ -233,7 +233,7 @@ final class Pseudonyms {
   String replace(String text) {
     return isNoted(text)
         ? standIn(text)
-        : replaceDigits(EscapedText.edit(replaceTexts(text), this::replaceTexts), LONG_NUMBER);
+        : EscapedText.edit(EscapedText.edit(text, this::replaceTexts), it -> replaceDigits(it, LONG_NUMBER));
   }
 
   private String replaceTexts(String text) {
@@ -259,7 +259,7 @@ final class Pseudonyms {
   }
 
   boolean hasANumberIn(String text) {
-    return LONG_NUMBER.matcher(text).results().anyMatch(it -> numbers.contains(it.group()));
+    return EscapedText.readings(text).stream().flatMap(it -> LONG_NUMBER.matcher(it).results()).anyMatch(it -> numbers.contains(it.group()));
   }
 
   private boolean holdsAText(String text) {
@@ -293,11 +293,11 @@ final class Pseudonyms {
   /** Whether any of the texts is still in some bytes. */
   boolean leaks(byte[] bytes) {
     String raw = new String(bytes, ISO_8859_1);
-    String plain = EscapedText.plain(new String(bytes, UTF_8));
+    Set<String> readings = EscapedText.readings(new String(bytes, UTF_8));
     return telling(texts).stream()
         .anyMatch(it ->
             !standIn(it).equals(it)
-                && (plain.contains(it)
+                && (readings.stream().anyMatch(reading -> reading.contains(it))
                     || raw.contains(new String(it.getBytes(UTF_8), ISO_8859_1))));
   }
 

@@ -115,8 +115,7 @@ final class SensitiveValues {
   private void index(JsonNode tree) {
     tree.fieldNames().forEachRemaining(this::index);
     if (tree.isValueNode()) {
-      index(tree.asText());
-      index(EscapedText.plain(tree.asText()));
+      EscapedText.readings(tree.asText()).forEach(this::index);
     }
     tree.forEach(this::index);
   }

@@ -26,6 +26,26 @@ class PseudonymsTest {
   }
 
   @Test
+  void eachLayerOfEscapesIsUndoneByItself() {
+    var pseudonyms = new Pseudonyms(List.of("card", "name"));
+    pseudonyms.note(Trees.of("{\"card\":4539148803436467,\"name\":[\"Acacia\\nLeeds\",\"CORP\\\\tsmith\",\"+44/7700900123\"]}"));
+
+    assertThat(pseudonyms.replace("card%204539148803436467"))
+        .isEqualTo("card%20" + pseudonyms.replace("4539148803436467"));
+    assertThat(pseudonyms.replace("Acacia\\nLeeds"))
+        .isEqualTo(pseudonyms.replace("Acacia\nLeeds").replace("\n", "\\n"));
+    assertThat(pseudonyms.replace("CORP\\\\tsmith"))
+        .isEqualTo(pseudonyms.replace("CORP\\tsmith").replace("\\", "\\\\"));
+    for (String slash : List.of("\\/", "%2F", "%5C%2F")) {
+      assertThat(pseudonyms.replace("+44" + slash + "7700900123"))
+          .isEqualTo(pseudonyms.replace("+44/7700900123").replace("/", slash));
+    }
+    assertThat(pseudonyms.leaks("Acacia\\\\nLeeds".getBytes(UTF_8))).isTrue();
+    assertThat(pseudonyms.hasANumberIn("%224539148803436467%22")).isTrue();
+    assertThat(EscapedText.readings("\\ud83d\\ude00")).contains(Character.toString(0x1F600));
+  }
+
+  @Test
   void copiesWithinTextsAreReplacedThoughTheyAreEscaped() {
     var pseudonyms = new Pseudonyms(List.of("card", "name"));
     pseudonyms.note(Trees.of("{\"card\":4539148803436467,\"name\":\"José Villanueva\"}"));

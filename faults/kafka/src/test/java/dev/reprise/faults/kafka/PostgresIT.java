@@ -90,6 +90,8 @@ class PostgresIT {
       copy.delete(Secret.OBJECT);
       reprise("cluster", "up", "--nodes=1", "--dir", dir.resolve("beside"), "--store", copy.url());
       try (var client = ClusterClient.connect(copy)) {
+        assertThatThrownBy(() -> reprise("restore", "drill", "--store", copy.url(), "--moved"))
+            .hasMessageContaining("replication slot or consumer group");
         String elsewhere = "--out=copied=" + dir + "/elsewhere";
         assertThatThrownBy(() -> reprise("restore", "drill", "--store", copy.url(), elsewhere))
             .hasMessageContaining("replication slot");

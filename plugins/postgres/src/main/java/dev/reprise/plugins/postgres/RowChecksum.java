@@ -53,9 +53,13 @@ record RowChecksum(OwnTables own, String publisher) {
     own.addToMark(family(), change);
   }
 
-  /** Reads the whole table. */
+  /**
+   * Reads the whole table. Another publisher's note counts whatever it says, since writing a row as
+   * it already is adds nothing.
+   */
   boolean matches(PostgresTable table) throws SQLException {
-    return total(own.marks(family())) == sum(own, table.columns());
+    return own.marksOf(it -> isNotedIn(it) && !it.equals(family())).isEmpty()
+        && total(own.marks(family())) == sum(own, table.columns());
   }
 
   private static long sum(OwnTables own, List<PostgresTable.Column> columns) throws SQLException {

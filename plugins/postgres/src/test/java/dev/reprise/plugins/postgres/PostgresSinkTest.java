@@ -61,6 +61,7 @@ class PostgresSinkTest {
 
   private static PostgresServer server;
   private long epoch;
+  private String publisher = "p-1";
 
   @BeforeAll
   static void start() throws IOException {
@@ -170,6 +171,18 @@ class PostgresSinkTest {
     }
   }
 
+  @Test
+  void anotherPublisherIsNoticedThoughItChangedNothing() throws IOException {
+    server.sql("CREATE TABLE t (id int8 PRIMARY KEY, name text)");
+    for (String next : List.of("p-1", "p-1.rewind", "q-1")) {
+      publisher = next;
+      publish(sink("t"), Format.<Person>rows().key("id"), Person.class, List.of(new Person(1, "a")));
+      try (Sink sink = sink("t")) {
+        assertThat(sink.hasOtherWriters("p-1")).as(next).isEqualTo(next.equals("q-1"));
+      }
+    }
+  }
+
   private <T> void publish(Sink sink, Format<? super T> format, Class<T> type, List<T> records)
       throws IOException {
     var staged = new StagedRows(Formats.rows(format, type));
@@ -214,7 +227,7 @@ class PostgresSinkTest {
         };
     try (sink) {
       sink.check(staged.schema());
-      sink.publish(new Sink.Output("p-1", ++epoch, Instant.EPOCH, List.of(part)));
+      sink.publish(new Sink.Output(publisher, ++epoch, Instant.EPOCH, List.of(part)));
     }
   }
 
