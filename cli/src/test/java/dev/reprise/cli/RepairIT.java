@@ -44,7 +44,19 @@ class RepairIT {
     shell.ok("upgrade", "tolls", "--set", "region=n", "--keep-state", "bill");
     cross(false, 20);
 
-    assertThat(shell.run("repair", "tolls", "--set", "region=n", "--from-epoch", first, "--apply", "-o", "no").err())
+    assertThat(
+            shell
+                .run(
+                    "repair",
+                    "tolls",
+                    "--set",
+                    "region=n",
+                    "--from-epoch",
+                    first,
+                    "--apply",
+                    "-o",
+                    "no")
+                .err())
         .contains("would misread the state", "--keep-state bill");
     assertThat(dir.resolve("no")).doesNotExist();
   }

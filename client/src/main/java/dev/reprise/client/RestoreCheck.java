@@ -157,7 +157,9 @@ final class RestoreCheck {
                       .formatted(it.epoch(), it.pipeline())));
       if (!history.ended() && sharesASlotOrGroup()) {
         objections.add(
-            "The store has a secret of its own, so its original may still be running, whose replication slot or consumer group this pipeline would take. Leave out --moved.");
+            "The store has a secret of its own, so its original may still be running, whose"
+                + " replication slot or consumer group this pipeline would take. Leave out"
+                + " --moved.");
       }
       refuse(objections);
       return new Request.Restore(name, history.version().request(), null);

@@ -233,7 +233,8 @@ final class Pseudonyms {
   String replace(String text) {
     return isNoted(text)
         ? standIn(text)
-        : EscapedText.edit(EscapedText.edit(text, this::replaceTexts), it -> replaceDigits(it, LONG_NUMBER));
+        : EscapedText.edit(
+            EscapedText.edit(text, this::replaceTexts), it -> replaceDigits(it, LONG_NUMBER));
   }
 
   private String replaceTexts(String text) {
@@ -259,7 +260,9 @@ final class Pseudonyms {
   }
 
   boolean hasANumberIn(String text) {
-    return EscapedText.readings(text).stream().flatMap(it -> LONG_NUMBER.matcher(it).results()).anyMatch(it -> numbers.contains(it.group()));
+    return EscapedText.readings(text).stream()
+        .flatMap(it -> LONG_NUMBER.matcher(it).results())
+        .anyMatch(it -> numbers.contains(it.group()));
   }
 
   private boolean holdsAText(String text) {

@@ -28,7 +28,9 @@ class PseudonymsTest {
   @Test
   void eachLayerOfEscapesIsUndoneByItself() {
     var pseudonyms = new Pseudonyms(List.of("card", "name"));
-    pseudonyms.note(Trees.of("{\"card\":4539148803436467,\"name\":[\"Acacia\\nLeeds\",\"CORP\\\\tsmith\",\"+44/7700900123\"]}"));
+    pseudonyms.note(
+        Trees.of(
+            "{\"card\":4539148803436467,\"name\":[\"Acacia\\nLeeds\",\"CORP\\\\tsmith\",\"+44/7700900123\"]}"));
 
     assertThat(pseudonyms.replace("card%204539148803436467"))
         .isEqualTo("card%20" + pseudonyms.replace("4539148803436467"));

@@ -176,7 +176,8 @@ class PostgresSinkTest {
     server.sql("CREATE TABLE t (id int8 PRIMARY KEY, name text)");
     for (String next : List.of("p-1", "p-1.rewind", "q-1")) {
       publisher = next;
-      publish(sink("t"), Format.<Person>rows().key("id"), Person.class, List.of(new Person(1, "a")));
+      publish(
+          sink("t"), Format.<Person>rows().key("id"), Person.class, List.of(new Person(1, "a")));
       try (Sink sink = sink("t")) {
         assertThat(sink.hasOtherWriters("p-1")).as(next).isEqualTo(next.equals("q-1"));
       }
