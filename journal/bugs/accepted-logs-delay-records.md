@@ -43,3 +43,8 @@ A job of 200,000 records of 3 kB, with 443 MiB of logs and 2 s epochs, shows the
 | MinIO | 2.6 and 2.6 s, with no tests beside it; 20 and 27 objects | 4.1 and 3.7 s; 344 and 317 objects |
 
 No run had a gap. `faults/run pressure throttled --rate 20000` passed on three cores, with commits at most 3.3 s late, and so did `no_room`, with 3.0 s. A long run and a real S3 were not tried.
+
+## A bug of the fix
+
+A tester of this fix, a model, found that captures fell steadily behind with 2 s epochs if each request took 800 ms. What had landed faded within a second, so the limit never reached two objects. It now fades over two requests. Two new cases of `LogAllowanceTest` failed first. They allow two requests' worth of unsent logs, and the older cases keep their bound.
+Above a second, `Congestion` also takes each small object for a sign of a narrow link.

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A link that still carries state and output drains one epoch's worth of those within an epoch,
  * so that much is <em>safe</em>. More is allowed only where each request takes so long that the
- * safe bytes could not keep up with the logs, and never more than have just landed in a second.
+ * safe bytes could not keep up with the logs, and never more than have just landed.
  * Times are {@link System#nanoTime} readings. Not thread-safe.
  */
 final class LogAllowance {
@@ -98,9 +98,9 @@ final class LogAllowance {
   }
 
   private void fade(long now) {
-    double left = Math.exp((fadedAt - now) / HORIZON_NANOS);
-    queued *= left;
-    landed *= left;
+    queued *= Math.exp((fadedAt - now) / HORIZON_NANOS);
+    // What one request landed must still count when the next does, or the limit could never rise.
+    landed *= Math.exp((fadedAt - now) / Math.clamp(2.0 * uploadNanos, HORIZON_NANOS, 2 * HORIZON_NANOS));
     fadedAt = now;
   }
 }

@@ -28,11 +28,11 @@ class LogAllowanceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20000, 50", "300000, 5", "300000, 100", "5000, 400"})
+  @CsvSource({"20000, 50", "300000, 5", "300000, 100", "5000, 400", "1000, 800", "1000, 950"})
   void aDistantStoreGetsWhatKeepsUpAndNoMore(long bytesAMilli, long requestMillis) {
     record(bytesAMilli, requestMillis);
 
-    assertThat(unsent).isLessThan(1000 * bytesAMilli);
+    assertThat(unsent).isLessThan(Math.max(1000, 2 * requestMillis) * bytesAMilli);
     assertThat(mostInFlight).isLessThan(3 * bytesAMilli * Math.max(requestMillis, 10));
     assertThat(1000 * bytesAMilli / allowance.objectBytes(now))
         .as("objects a second")
