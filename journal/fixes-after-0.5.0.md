@@ -53,9 +53,60 @@ All of those are mended but two of class D. So the fixes themselves caused at le
 
 **Scripts that pass by a refusal or a stop.** In SQL, they are the three queries that Flink refuses, the names of operators, added queries, changed functions, unknown options, an accumulator's order, and files in another encoding. Of 81 scripts with subqueries that 0.5.0 had run, 51 can't be upgraded with their state. In PostgreSQL, they are the late start, inherited tables, deferrable keys, the step back and five migrations. In the lake, they are upserts with no key, partitions of CSV, and a missing column. In folders, they are a cut file and files that may have moved, and a rotated log's late lines are named but not read. `try` and `repair` cannot verify other inputs, lookups or metadata, and leave some rows to the user.
 
+**CI refused this landing,** for one case of `MovedOnTest`, though `.ci/run` had passed twice. Before that, all 76 starred scripts had passed with and without their controls, and rounds 8 to 17 of `faults/run` had held on d75326db, with 220 faults.
+
+## The third landing
+
+It carries the second's work too. The test that CI refused had met [a real bug in trials](bugs/try-leaves-a-channel-awake.md).
+To look for more like it, the tests of 14 modules with threads and the integration tests of three ran once on a build that stalls tasks and threads at random. None failed.
+
+**Landed.** Nearly all the bugs that had no case, the plan's caveats but one ([the whole list](caveats-of-0.5.0.md)), the cap on logs in flight, the summaries, the copy beside its original, the console's faults, and putting tables back after a restore. The four `leads-*.md` files have the leads.
+
+**Testers,** all models.
+
+| Tester | Finds |
+|---|---|
+| The core and the promises, on d75326db | 2, and no wrong answer. The scenarios that had not run all held, three of them only on a second run, after they had missed limits of time on saturated cores. |
+| SQL and connectors, on d75326db | 14, 11 of class A |
+| The operator's tools, on d75326db | 8, 7 of class A |
+| Putting tables back | 15, 11 of class A, nearly all caused by that fix |
+| Its mends, and the connectors | 6, 4 of class A |
+| Fixes to SQL | 11, 6 of class A, most caused by the fixes |
+| Fixes to the core | 2 of class D, both caused by the fixes |
+| Fixes to repairs and leaks | 5 gaps, 4 of class A |
+| The last mends | 4 of class A, and one earlier find that was not mended |
+
+That is 67, so the testers have not run dry. Seven of them are open, wholly or in part, beside the digits of a partition's time.
+
+**Undone.** Cutting times to their columns caused two wrong answers. Passing over kept tables could change an answer to cure a slow one.
+
+**Runs.**
+
+| Check | Result |
+|---|---|
+| `faults/run pressure`, on 6c6de5a8 | It passed. The cap changed twice afterwards. |
+| `faults/run --round 18,19,20`, on 37b98f87 | Every promise held, with 66 faults. |
+| The 336 scripts of earlier releases' bugs, on 39745c5f | 331 were right, and one more once it had its libraries. One is the open bug of timers. Three fail because a redirect no longer vouches for followed files, as the plan decided. Copies that add `restore --inputs-whole` pass. |
+| 5,150 random queries, judged by PostgreSQL | 5,145 agreed and 5 were refused. They missed a wrong answer over outer joins that a tester found, and were not run again after its fix. |
+| 104 of them on a cluster | All agreed and passed an audit, 102 through a kill. |
+| The scripts of SQL's lanes, on 0658fc0f | 75 of 79 were right, and time ran out for four. Their controls were not run. |
+| Nexmark | 23 queries agree, and upgrade from 0.5.0 with their state. Three then differ in timestamps unless they have one task, which fits 0.5.0's own bug but was not confirmed. |
+| Random migrations | 500 seeds held. |
+| Seeded tests on d0fe2a92 | SQL's four and `EverySinkIT` fail there. Those for barriers, guards and commands failed with their fixes switched off. That for erasure was not tried so. |
+| Files as people save them | [Several forms](leads-sql-tables.md#files-as-people-save-them) still differ in silence. |
+
+Other models checked the arguments about the overwritten file and the slow rename, which hold, and about the aborted upload, which they partly refuted. They also found `KafkaIT`, `TrialIT`, `BackupIT` and the harness's `Restarts` as strict as before.
+
+**Checks that fell short.**
+
+- Many tests were again written with their fixes, and never seen to fail. Most new integration tests ran two to five times, and not ten.
+- No new tester has tried the last mends to repairs, pseudonyms, `restore --moved`, `--tables rewind` and the cap's horizon. Delete markers, `--keys`, PostgreSQL's spellings of keys, Iceberg's rollbacks and Kafka's commit after a hole were not run by one either.
+- The arguments about a touched file, a rotated log and a rollback in place have had no independent check. The limits of the design about recording, and that rollback, have no case.
+- `--keys`, `--tables`, `slot-at` and `token reinstate` are new, for what the system can't know.
+
 **Left to do,** beside the known issues.
 
-- A copy beside its original shares its slot and its consumer group.
-- Of the plan's caveats, at least the revived tokens, the store without its mount, the role `status` and `-XX:-SplitIfBlocks` in kept tests were not begun. Nor were the 24 contradictions, the cap on logs in flight, the summaries that grow, four of the console's items, or the seeded tests for commands and for guards on values.
-- The cure for tests that fail by chance is partial. Nodes in other processes keep production's limits, and many tests still poll. `TrialIT` polls with no limit.
-- Leads: slow lookups in a source take twice as long as on 0.5.0. A slow store may pass for slow records. `RowSieve` may take two spellings of a key for two keys. A codec for Avro does not check unsigned numbers. `TestPipeline` keeps static fields through its restarts. After a restore, `apply` may submit again a pipeline that is newer than the backup. `fork --from-epoch` accepts a slot that does not exist.
+- The traced round of `faults/run`, the cost of the fixes, this release's samples, and the other final checks.
+- Of the manual's 24 contradictions, those remain in which a promise has a known issue against it, or concerns captures of 0.4.0.
+- Nodes in other processes keep production's limits in tests, and many tests still poll.
+- Leads: `restore --moved` may keep production's Kafka group. `upgrade --repair --apply` may exit with 0 though it leaves keys. A top-N may not be sent again if an output's key is an expression. Maintenance once stopped an Iceberg output. For the long chain, `RecentWork`'s memory could shrink as the link's round trip grows.
