@@ -93,7 +93,9 @@ final class TableRewind {
       }
     }
     String loss =
-        keys == 0 && objections.isEmpty() ? null : RereadCheck.loss(client, store, history, epoch, writer);
+        keys == 0 && objections.isEmpty()
+            ? null
+            : RereadCheck.loss(client, store, history, epoch, writer);
     if (loss != null) {
       objections.add(
           "The rows since epoch %d would be taken back, but could not all be made again: %s. --tables keep leaves them."

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A link that still carries state and output drains one epoch's worth of those within an epoch,
  * so that much is <em>safe</em>. More is allowed only where each request takes so long that the
- * safe bytes could not keep up with the logs, and never more than have just landed.
- * Times are {@link System#nanoTime} readings. Not thread-safe.
+ * safe bytes could not keep up with the logs, and never more than have just landed. Times are
+ * {@link System#nanoTime} readings. Not thread-safe.
  */
 final class LogAllowance {
   /** Smaller objects would cost more in requests than they could save in delay. */
@@ -100,7 +100,8 @@ final class LogAllowance {
   private void fade(long now) {
     queued *= Math.exp((fadedAt - now) / HORIZON_NANOS);
     // What one request landed must still count when the next does, or the limit could never rise.
-    landed *= Math.exp((fadedAt - now) / Math.clamp(2.0 * uploadNanos, HORIZON_NANOS, 2 * HORIZON_NANOS));
+    landed *=
+        Math.exp((fadedAt - now) / Math.clamp(2.0 * uploadNanos, HORIZON_NANOS, 2 * HORIZON_NANOS));
     fadedAt = now;
   }
 }

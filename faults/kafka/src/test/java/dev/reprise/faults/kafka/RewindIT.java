@@ -156,7 +156,9 @@ class RewindIT {
     Path aside = Files.move(read, dir.resolve("aside.jsonl"));
     assertThat(run("upgrade", "doubted", "--from-epoch", epoch, "--republish").err())
         .contains("could not all be made again");
-    assertThat(run("upgrade", "doubted", "--from-epoch", epoch, "--republish", "--tables", "rewind").err())
+    assertThat(
+            run("upgrade", "doubted", "--from-epoch", epoch, "--republish", "--tables", "rewind")
+                .err())
         .contains("could not all be made again");
     Files.move(aside, read);
     assertThat(server.sql("TABLE first UNION TABLE second ORDER BY 1"))
