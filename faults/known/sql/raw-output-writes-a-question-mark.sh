@@ -5,9 +5,9 @@ source "$(dirname "$0")/../lib.sh"
 problem() { "$R" status p --json | jq -r ".problem // empty"; }
 up 1 --memory 128m; mkdir in; echo '{"s":"a\ud83d"}' >in/a
 echo "CREATE TABLE i (s STRING) WITH ('connector' = 'filesystem', 'path' = '$D/in', 'format' = 'json');
-  CREATE TABLE o (s STRING) WITH ('connector' = 'filesystem', 'path' = '$D/out', 'format' = '$(triggered && echo raw || echo csv)');
+  CREATE TABLE o (s STRING) WITH ('connector' = 'filesystem', 'path' = '$D/out', 'format' = '$([ "${CONTROL:-}" != 1 ] && echo raw || echo csv)');
   INSERT INTO o SELECT s FROM i;" >p.sql
-must submit p.sql --name p --parallelism 1
+"$R" submit p.sql --name p --parallelism 1 >/dev/null || broken "it was not submitted"
 settled() { has_lines 1 || problem | grep -q surrogate; }; within 60 settled || broken "nothing happened"
 has_lines 1 || right "$(problem)"
 wrong "it published $(cat out/*)"
