@@ -86,6 +86,8 @@ That is 67, so the testers have not run dry. Seven of them are open, wholly or i
 |---|---|
 | `faults/run pressure`, on 6c6de5a8 | It passed. The cap changed twice afterwards. |
 | `faults/run --round 18,19,20`, on 37b98f87 | Every promise held, with 66 faults. |
+| `faults/run --round 21,22,23`, on 966cf109 | Likewise, with 66 more. |
+| `.ci/run`, on 314292ab | `GeneratedTypesTest` failed, since it still demanded the `?` for half a surrogate pair. It now demands the refusal. |
 | The 336 scripts of earlier releases' bugs, on 39745c5f | 331 were right, and one more once it had its libraries. One is the open bug of timers. Three fail because a redirect no longer vouches for followed files, as the plan decided. Copies that add `restore --inputs-whole` pass. |
 | 5,150 random queries, judged by PostgreSQL | 5,145 agreed and 5 were refused. They missed a wrong answer over outer joins that a tester found, and were not run again after its fix. |
 | 104 of them on a cluster | All agreed and passed an audit, 102 through a kill. |
@@ -102,6 +104,7 @@ Other models checked the arguments about the overwritten file and the slow renam
 - Many tests were again written with their fixes, and never seen to fail. Most new integration tests ran two to five times, and not ten.
 - No new tester has tried the last mends to repairs, pseudonyms, `restore --moved`, `--tables rewind` and the cap's horizon. Delete markers, `--keys`, PostgreSQL's spellings of keys, Iceberg's rollbacks and Kafka's commit after a hole were not run by one either.
 - The arguments about a touched file, a rotated log and a rollback in place have had no independent check. The limits of the design about recording, and that rollback, have no case.
+- A repair now withholds deletions from a table that another pipeline once wrote, even if it was emptied since.
 - `--keys`, `--tables`, `slot-at` and `token reinstate` are new, for what the system can't know.
 
 **Left to do,** beside the known issues.

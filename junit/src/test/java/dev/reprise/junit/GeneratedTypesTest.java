@@ -104,9 +104,13 @@ class GeneratedTypesTest {
   @Test
   void aMessageIsPublishedAsProtobufsOwnWriterWouldWriteIt() throws IOException {
     for (Trip trip :
-        List.of(FULL, Trip.getDefaultInstance(), Trip.newBuilder().setCardId("a\uD83D").build())) {
+        List.of(FULL, Trip.getDefaultInstance(), Trip.newBuilder().setCardId("a😀").build())) {
       assertThat(published(Format.protobuf(), Trip.class, trip)).isEqualTo(trip.toByteArray());
     }
+    Trip cut = Trip.newBuilder().setCardId("a\uD83D").build();
+    assertThatThrownBy(() -> published(Format.protobuf(), Trip.class, cut))
+        .as("that writer would put a question mark")
+        .hasMessageContaining("half a surrogate pair");
   }
 
   @Test
