@@ -10,6 +10,6 @@
 
 **Test.** `StateTtlTest.aRowThatStaysInATopStaysInLaterTotals` and `aDeletionReachesATableWhoseRowsHaveExpired`. The model of `rowsThatMissTheTopDoNotRenewIt` now expects the repeats.
 
-**What failed on the way.** A tester, a model, found that sending a top again changed a later `LAST_VALUE`. It is now not sent if any later result goes by order, which leaves a known issue.
+**What failed on the way.** A tester, a model, found that sending a top again changed a later `LAST_VALUE`. It is now not sent if any later result goes by order, which left [another bug](expiry-forgets-a-row-of-a-top.md).
 
 **Cost.** With expiry, a busy top of N sends 2N more changes a second.

@@ -13,3 +13,5 @@
 **What failed on the way.** A timer of event time would not do, since the watermark can rise between the two rows. An operator can't act at a barrier. A tester, a model, found that the minute could run out in an outage, so a timer that fires late now starts it again. Only that tester's script checks this.
 
 **Cost.** A subquery that really has several updating rows gives its last sound value for a minute before it stops.
+
+**Later.** That was a wrong answer, and [a check at the barrier](subquery-of-two-rows-gives-a-value.md) has replaced the minute.

@@ -170,3 +170,12 @@ SELECT ‘a’;
 
 WITH q AS (SELECT * FROM orders) SELECT * FROM q /*+ OPTIONS('path' = 'other') */;
 --> line 2, column 48: the hint OPTIONS on the query q is not supported
+
+SELECT qty FROM orders GROUP BY qty HAVING ROW_NUMBER() OVER (ORDER BY qty) IN (SELECT id FROM orders);
+--> line 2, column 44: Window expressions are not permitted in the HAVING clause; use the QUALIFY clause instead
+
+SELECT qty FROM orders GROUP BY qty HAVING (SELECT id FROM orders QUALIFY ROW_NUMBER() OVER (ORDER BY id) = 1);
+--> line 2, column 44: HAVING clause must be a condition
+
+SELECT qty FROM orders GROUP BY qty HAVING id IN (SELECT id FROM orders QUALIFY ROW_NUMBER() OVER (ORDER BY id) = 1);
+--> line 2, column 44: Expression 'id' is not being grouped

@@ -113,6 +113,21 @@ class SqlIT {
                 + " 00:00:00.005]\n");
   }
 
+  /** The input never ends, so only a barrier can tell that no retraction is on its way. */
+  @Test
+  void aSubqueryOfSeveralRowsGivesNoValue() throws Exception {
+    Files.writeString(Files.createDirectory(dir.resolve("t")).resolve("a"), "1\n2\n");
+    String script =
+        """
+        CREATE TABLE t (n INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'source.monitor-interval' = '1 s');
+        CREATE TABLE o (n INT, v INT) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'debezium-json');
+        INSERT INTO o SELECT n, (SELECT SUM(n) FROM t CROSS JOIN UNNEST(ARRAY[n, -n]) AS u (k) GROUP BY k) AS v FROM t
+        """;
+    Path output = Files.createDirectory(dir.resolve("o"));
+    assertThat(shell.run("sql", "-e", script).exitedWith(4).err()).contains("has several rows");
+    assertThat(output).isDirectoryNotContaining(it -> !it.getFileName().toString().startsWith("."));
+  }
+
   /** The rows have no watermark, and most of them come after the table has ended. */
   @Test
   void aLookupTakesRowsThatHaveNoWatermark() throws Exception {

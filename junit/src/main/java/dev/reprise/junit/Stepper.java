@@ -1,5 +1,6 @@
 package dev.reprise.junit;
 
+import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
@@ -162,6 +163,18 @@ final class Stepper implements AutoCloseable {
                 e.thrown());
         throw failure;
       }
+    }
+    tasks.forEach(this::checkSettled);
+  }
+
+  private void checkSettled(SteppedTask stepped) {
+    try {
+      if (stepped.task() instanceof KeyedTask task) {
+        task.checkSettled();
+      }
+    } catch (IllegalArgumentException e) {
+      failure = new AssertionError("%s threw %s (seed %d)".formatted(stepped.self, e, seed), e);
+      throw failure;
     }
   }
 

@@ -229,6 +229,7 @@ final class KeyedRunner extends TaskRunner {
     if (barrier != null) {
       record(new LogEntry.Aligned(arrival.channel()));
       if (inbox.allAligned()) {
+        task.checkSettled();
         endEpoch(barrier);
         timerEvents = 0;
         driver.beginEpoch(barrier.standings());

@@ -10,6 +10,9 @@ public interface Scripted {
   /** How the name begins of a stored field that means nothing, and so may start empty. */
   String OPTIONAL_FIELD = "reprise_";
 
+  /** The time of a timer of {@link #settledAtBarriers}, which only the end of input reaches. */
+  long UNSETTLED = 1L << 60;
+
   /**
    * An operator with state, or an output that takes updates.
    *
@@ -59,6 +62,14 @@ public interface Scripted {
    * The operators that hold records until their first watermark, and the input that each waits for.
    */
   default Map<String, String> awaitedInputs() {
+    return Map.of();
+  }
+
+  /**
+   * The operators that set a key's timer only while it awaits a record which must be in flight.
+   * Each has the message with which to fail if one is still set when nothing is in flight.
+   */
+  default Map<String, String> settledAtBarriers() {
     return Map.of();
   }
 

@@ -276,6 +276,11 @@ public final class Dataflow {
     return script == null ? null : script.awaitedInputs().get(operator);
   }
 
+  /** See {@link Scripted#settledAtBarriers}. */
+  public @Nullable String failureIfUnsettled(String operator) {
+    return script == null ? null : script.settledAtBarriers().get(operator);
+  }
+
   /** See {@link Scripted#askOnlyWhetherLate}. */
   public boolean asksOnlyWhetherLate(String operator) {
     return askOnlyWhetherLate.contains(operator);

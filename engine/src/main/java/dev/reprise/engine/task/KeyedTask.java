@@ -1,5 +1,6 @@
 package dev.reprise.engine.task;
 
+import dev.reprise.api.internal.Scripted;
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.capture.log.LogEntry;
@@ -69,6 +70,7 @@ public final class KeyedTask implements Task {
   private final Schema keySchema;
   private final boolean timersEmit;
   private final boolean looksUp;
+  private final @Nullable String failureIfUnsettled;
   private long emittedWatermark;
   private boolean timersDue = true;
   private boolean stamping;
@@ -98,6 +100,7 @@ public final class KeyedTask implements Task {
     this.state = state;
     this.timersEmit = timersEmit(keyed);
     this.looksUp = dataflow.inputAwaitedBy(start.operator()) != null;
+    this.failureIfUnsettled = dataflow.failureIfUnsettled(start.operator());
     this.slot = new EventSlot(state, start);
     this.outbox = chain.outbox;
     this.trace = outbox.trace();
@@ -227,6 +230,13 @@ public final class KeyedTask implements Task {
   /** The time up to which its timers can emit nothing. */
   public long owedAfter() {
     return (timersEmit ? state.firstDue(Logic.MAX_TIME, dueKey) : NO_WAKE) - 1;
+  }
+
+  /** Fails if a key still awaits a record, though none is in flight, as at an epoch's end. */
+  public void checkSettled() {
+    if (failureIfUnsettled != null && state.firstDue(Scripted.UNSETTLED, dueKey) != NO_WAKE) {
+      throw new IllegalArgumentException(failureIfUnsettled);
+    }
   }
 
   /** Fires about {@code limit} due timers, and returns the cause that fires the same ones. */

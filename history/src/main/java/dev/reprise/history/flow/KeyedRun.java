@@ -597,6 +597,7 @@ final class KeyedRun extends TaskRun {
     }
     moveOn();
     catchUp(Long.MAX_VALUE);
+    task().checkSettled();
     run.noteEnd(
         self,
         task().recordedWatermark(),

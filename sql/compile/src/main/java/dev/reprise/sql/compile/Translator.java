@@ -61,6 +61,7 @@ final class Translator implements Translation {
   private final List<String> correctRetractions = new ArrayList<>();
   private final Set<String> upsertedOutputs = new TreeSet<>();
   private final List<String> awaitedInputs = new ArrayList<>();
+  private final List<String> settledAtBarriers = new ArrayList<>();
   private final List<InsertPlan> inserts;
   private final EventTimeZones eventTimes = new EventTimeZones(this);
   private ScriptSettings settings;
@@ -173,7 +174,7 @@ final class Translator implements Translation {
     outline.addOutput(
         name,
         insert.place(),
-        writer.write(rows),
+        writer.write(withoutRenewals(query, rows)),
         upserts ? "upserts" : rows.updates() ? "inserts and retractions" : "inserts",
         feed(rows),
         !mustMatch
@@ -221,9 +222,33 @@ final class Translator implements Translation {
 
   @Override
   public boolean mayResend() {
-    String own = identities.of(underWay.element().step);
+    return mayResend(underWay.element().step);
+  }
+
+  private boolean mayResend(PlanStep step) {
+    String own = identities.of(step);
     return inserts.stream()
         .noneMatch(insert -> OrderNeeds.reach(insert, it -> identities.of(it).equals(own)));
+  }
+
+  /** An output or a window has nothing that expires, and must not get rows of weight 0. */
+  private RowFlow withoutRenewals(PlanStep step, RowFlow flow) {
+    if (settings.stateTtl().isZero() || !flow.updates() || !hasRenewals(step)) {
+      return flow;
+    }
+    String changes = local(flow + ".filter(r -> r.weight() != 0)");
+    feeds.put(changes, feed(flow));
+    return new RowFlow(changes, flow.row(), flow.roles(), flow.window(), flow.upserts());
+  }
+
+  private boolean hasRenewals(PlanStep step) {
+    return (step instanceof PlanStep.Rank && !mayResend(step))
+        || step.inputs().stream().anyMatch(this::hasRenewals);
+  }
+
+  @Override
+  public void settleAtBarriers(String operator, String failure) {
+    settledAtBarriers.add("Map.entry(%s, %s)".formatted(operator, failure));
   }
 
   @Override
@@ -254,6 +279,10 @@ final class Translator implements Translation {
     }
     Frame consumer = underWay.peek();
     if (consumer != null) {
+      if (consumer.step instanceof PlanStep.Window
+          || consumer.step instanceof PlanStep.WindowAggregate) {
+        flow = withoutRenewals(step, flow);
+      }
       consumer.inputs.add(step);
       consumer.flows.add(flow);
     }
@@ -556,6 +585,10 @@ final class Translator implements Translation {
         return Map.ofEntries(%s);
       }
 
+      public Map<String, String> settledAtBarriers() {
+        return Map.ofEntries(%s);
+      }
+
       public Set<String> askOnlyWhetherLate() {
         return Set.of(%s);
       }
@@ -581,6 +614,7 @@ final class Translator implements Translation {
             outline.basesCode(),
             JavaSource.list(correctRetractions),
             JavaSource.list(awaitedInputs),
+            JavaSource.list(settledAtBarriers),
             JavaSource.list(askOnlyWhetherLate),
             JavaSource.list(neededColumns()),
             JavaSource.list(neededHeaders()),

@@ -86,6 +86,12 @@ class ChangeStreamsTest {
     "a c 1;b d 1, 0",
     "a c 3;b c 1;b c 2;b d 1;b d 2, 3",
     "a c 1;b r 1;b d 1, 0",
+    "a r 1;b r 1;b d 1, 0",
+    "a c 2 30;b r 1 0;b d 1 20, 2",
+    "a c 2 30;b r 1;b d 1 20, 2",
+    "a c 2 0;b c 1 0;b d 1 0, 2",
+    "a u 2 30;b r 1 0, 2",
+    "a c 1 10;b r 1 0;b d 1 20, 0",
     "a c 1 10;b c 1 20;b d 1 30, 0",
     "a c 2 20;b c 1 10;b d 1 20, 2",
     "a c 1 10;a d 1 20;b c 2 20, 2",
@@ -116,6 +122,22 @@ class ChangeStreamsTest {
                   .mapToInt(it -> Integer.parseInt(it.replaceAll("[^-\\d]", "")))
                   .sum())
           .isEqualTo(last);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0 s", "1 h"})
+  void aScalarSubqueryMayHaveSeveralRowsOnlyWhileChangesAreInFlight(String ttl) {
+    String script =
+        "SET 'table.exec.state.ttl' = '%s'; %s SELECT id, (SELECT n FROM t) FROM t"
+            .formatted(ttl, TABLE);
+    String created = "{\"op\":\"c\",\"after\":{\"id\":%d,\"n\":%<d}}\n";
+    try (var test = TestPipeline.of(SqlScript.of(script))) {
+      test.sendLines("t", created.formatted(1)).run();
+      test.sendLines("t", created.formatted(2) + "{\"op\":\"d\",\"before\":{\"id\":1}}");
+      assertThat(ScriptCasesTest.folded(test.lines("result"))).containsExactly("[2, 2]");
+      assertThatThrownBy(() -> test.sendLines("t", created.formatted(3)).run())
+          .hasMessageContaining("has several rows");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.reprise.sql.oracle;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.junit.TestPipeline;
@@ -26,6 +28,10 @@ class StateTtlTest {
       """
       SET 'table.exec.state.ttl' = '16 s';
       CREATE TABLE t (k INT, n INT, p AS PROCTIME()) WITH ('connector' = 'filesystem', 'path' = 'in', 'format' = 'csv');
+      """;
+  private static final String BEST =
+      """
+      CREATE VIEW best AS SELECT k, n FROM t QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY n DESC) <= 2;
       """;
 
   private record Sent(int second, int k, int n) {}
@@ -122,9 +128,7 @@ class StateTtlTest {
         "SELECT SUM(n) FROM (SELECT n FROM t QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY n"
             + " DESC) <= 2) GROUP BY n >= 100";
     try (var test = TestPipeline.of(SqlScript.of(TABLES + query))) {
-      for (int n : List.of(100, 1, 2, 3, 4, 5, 200)) {
-        test.sendLines("t", "1," + n + "\n").advanceClock(Duration.ofSeconds(5));
-      }
+      sendSlowly(test, 100, 1, 2, 3, 4, 5, 200);
       assertThat(test.lines("result")).contains("+I[300]");
     }
   }
@@ -137,6 +141,55 @@ class StateTtlTest {
     try (var test = TestPipeline.of(SqlScript.of(TABLES + query))) {
       test.sendLines("t", "1,1\n").advanceClock(Duration.ofSeconds(5));
       assertThat(test.sendLines("t", "1,2\n").lines("result")).last().isEqualTo("+I[2]");
+    }
+  }
+
+  /** The row of 100 stays in the top for longer than state lasts, and then leaves it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "best",
+        "(SELECT DISTINCT n FROM best)",
+        "(SELECT MAX(n) AS n FROM best GROUP BY n + 1)",
+        "(SELECT n FROM best UNION ALL SELECT n FROM t WHERE n < 0)",
+        "(SELECT m AS n FROM best CROSS JOIN UNNEST(ARRAY[n]) AS u (m))",
+        "(SELECT n FROM best QUALIFY ROW_NUMBER() OVER (PARTITION BY n ORDER BY k) = 1)",
+        "(SELECT a.n FROM best a JOIN best b ON a.n = b.n)",
+        "(SELECT a.n FROM best a FULL JOIN best b ON a.n = b.n)",
+        "(SELECT a.n FROM best a LEFT JOIN t b ON a.n = -b.n)"
+      })
+  void aRowThatStaysInATopStaysInTotalsThatGoByOrder(String rows) {
+    String query = "SELECT LAST_VALUE(n) FROM " + rows + " GROUP BY -n";
+    try (var test = TestPipeline.of(SqlScript.of(TABLES + BEST + query))) {
+      sendSlowly(test, 100, 1, 2, 3, 4, 5, 200, 300);
+      List<String> left = new ArrayList<>();
+      for (String change : test.lines("result")) {
+        String row = change.substring(2);
+        assertThat(change.startsWith("+") ? left.add(row) : left.remove(row)).as(change).isTrue();
+      }
+      assertThat(left).containsExactlyInAnyOrder("[200]", "[300]");
+    }
+  }
+
+  @Test
+  void andInTotalsForATableWhoseKeyIsAnExpression() {
+    String script =
+        """
+        CREATE TABLE o (k INT PRIMARY KEY NOT ENFORCED, n INT) WITH ('connector' = 'url', 'url' = 'own://o');
+        INSERT INTO o SELECT n / 100 + 1, SUM(n) FROM best GROUP BY n / 100
+        """;
+    try (var test = TestPipeline.of(SqlScript.of(TABLES + BEST + script))) {
+      sendSlowly(test, 100, 1, 2, 3, 4, 5, 150);
+      assertThat(test.messages("o"))
+          .filteredOn(it -> it.value() != null)
+          .map(it -> new String(requireNonNull(it.value()), UTF_8))
+          .contains("{\"k\":2,\"n\":250}");
+    }
+  }
+
+  private static void sendSlowly(TestPipeline test, int... values) {
+    for (int n : values) {
+      test.sendLines("t", "1," + n + "\n").advanceClock(Duration.ofSeconds(5));
     }
   }
 

@@ -35,6 +35,9 @@ public interface Translation {
    */
   boolean mayResend();
 
+  /** Adds an entry to {@code Scripted.settledAtBarriers}. Both arguments are Java code. */
+  void settleAtBarriers(String operator, String failure);
+
   /**
    * Translates an input for a consumer that keeps only the latest row for each value of {@code
    * key}. A step whose rows have exactly that unique key may then leave out each retraction that is

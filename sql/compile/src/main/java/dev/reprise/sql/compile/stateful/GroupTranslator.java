@@ -39,13 +39,17 @@ final class GroupTranslator {
             : totals.results();
     ResultRow result =
         ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, results), updates);
+    String name = t.operator("group", state(totals, "group") + t.lifetime());
+    if (single) {
+      t.settleAtBarriers(name, "Accumulators.SEVERAL_ROWS");
+    }
     return t.flow(
             result.type(),
             "GroupAggregate.%s(%s, %s, %s, %s, %s, (r, a, kind) -> %s)"
                 .formatted(
                     single ? "ofOneRow" : "of",
                     RowKey.keyBy(input, step.keys()),
-                    t.operator("group", state(totals, "group") + t.lifetime()),
+                    name,
                     t.ttl(),
                     totals,
                     result.token(),

@@ -1,5 +1,8 @@
 package dev.reprise.sql.plan.query;
 
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.validate.AggregatingScope;
+import org.apache.calcite.util.Static;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.reprise.sql.plan.functions.FlinkOperators;
@@ -56,6 +59,33 @@ final class QueryValidator extends SqlValidatorImpl {
     } else {
       super.inferUnknownTypes(inferred, scope, node);
     }
+  }
+
+  /** Calcite refuses an OVER anywhere within HAVING, even one that belongs to a subquery. */
+  @Override
+  protected void validateHavingClause(SqlSelect select) {
+    SqlNode condition = select.getHaving();
+    if (condition == null || hasOwnOver(condition)) {
+      super.validateHavingClause(select);
+      return;
+    }
+    var groups = (AggregatingScope) getSelectScope(select);
+    inferUnknownTypes(SqlTypes.of(SqlTypeName.BOOLEAN), groups, condition);
+    groups.checkAggregateExpr(condition, true);
+    condition.validate(this, groups);
+    if (!SqlTypeUtil.inBooleanFamily(deriveType(groups, condition))) {
+      throw newValidationError(condition, Static.RESOURCE.havingMustBeBoolean());
+    }
+  }
+
+  private static boolean hasOwnOver(@Nullable SqlNode node) {
+    return switch (node) {
+      case SqlNodeList list -> list.stream().anyMatch(QueryValidator::hasOwnOver);
+      case SqlCall call when !call.isA(SqlKind.QUERY) ->
+          call.getKind() == SqlKind.OVER
+              || call.getOperandList().stream().anyMatch(QueryValidator::hasOwnOver);
+      case null, default -> false;
+    };
   }
 
   private static SqlTypeCoercionRule casts() {

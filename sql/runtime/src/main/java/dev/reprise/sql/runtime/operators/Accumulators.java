@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps that generated {@link Aggregator}s are made of. */
 public final class Accumulators {
+  public static final String SEVERAL_ROWS = "a subquery that is used as a value has several rows";
+
   private static final int SORTED_BYTES = 4000;
 
   private Accumulators() {}
@@ -161,7 +163,7 @@ public final class Accumulators {
   }
 
   static IllegalArgumentException severalRows() {
-    return new IllegalArgumentException("a subquery that is used as a value has several rows");
+    return new IllegalArgumentException(SEVERAL_ROWS);
   }
 
   /** Returns whether the value is then absent. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between retractions, which repeat the old row, and upserts, which only name its key. */
 public final class Changelogs {
+  /** Stands for the time of a snapshot's row that has none. It is before any that is given. */
+  public static final long UNTIMED_SNAPSHOT = -1;
+
   private Changelogs() {}
 
   /**
@@ -93,13 +96,11 @@ public final class Changelogs {
             });
   }
 
-  /**
-   * A snapshot's row that has no time of its own has 0, and follows whatever was read before it.
-   */
+  /** Of two snapshots that have no times, the one that is read last is the later. */
   private static <R> boolean follows(R change, R other, Function<R, @Nullable Long> time) {
     Long own = time.apply(change);
-    return own != null
-        && (own == 0 || own > Objects.requireNonNullElse(time.apply(other), Long.MIN_VALUE));
+    long others = Objects.requireNonNullElse(time.apply(other), Long.MIN_VALUE);
+    return own != null && (own > others || (own == UNTIMED_SNAPSHOT && own == others));
   }
 
   private static <R> boolean precedes(R change, R other, Function<R, @Nullable Long> time) {
@@ -129,6 +130,10 @@ public final class Changelogs {
         type,
         type,
         (row, state, out) -> {
+          if (Weights.onlyRenews(row)) {
+            ttl.renew(state);
+            return;
+          }
           R shown = state.get();
           if (row.weight() > 0) {
             if (shown != null) {
@@ -176,6 +181,10 @@ public final class Changelogs {
         type,
         type,
         (row, state, out) -> {
+          if (Weights.onlyRenews(row)) {
+            ttl.renew(state);
+            return;
+          }
           out.emit(row);
           if (row.weight() > 0) {
             state.get(field).add(state.set(row));

@@ -1,10 +1,8 @@
 package dev.reprise.sql.runtime.operators;
 
+import java.util.Arrays;
 import dev.reprise.api.Flow;
-import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
-import dev.reprise.api.StateField;
-import dev.reprise.api.TimerState;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.RowKind;
 import java.util.Objects;
@@ -12,15 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** GROUP BY with no window: each key's result is replaced whenever it changes. */
 public final class GroupAggregate {
-  private static final StateField<TimerState<Long>> SEVERAL =
-      StateField.clockTimers(Scripted.OPTIONAL_FIELD + "several", Long.class);
-  private static final long SEVERAL_MILLIS = 60_000;
-
-  /**
-   * A timer that is this late has sat through an outage, so the retraction may be waiting to be
-   * read.
-   */
-  private static final long OUTAGE_MILLIS = 3_000;
+  /** A node of release 0.5.0 runs later scripts too, but checks nothing at a barrier. */
+  private static final boolean BARRIERS_CHECK =
+      Arrays.stream(Scripted.class.getMethods())
+          .anyMatch(it -> it.getName().equals("settledAtBarriers"));
 
   private GroupAggregate() {}
 
@@ -52,7 +45,7 @@ public final class GroupAggregate {
 
   /**
    * The same for a subquery that is used as a value. Its new row may come before the old one is
-   * retracted, so it fails only if it still has several after a while, or at the end of input.
+   * retracted, so it fails only if it still has several at a barrier, or at the end of input. It must be among {@link Scripted#settledAtBarriers}.
    */
   public static <K, T, A, O> Flow<O> ofOneRow(
       KeyedFlow<K, T> rows,
@@ -63,7 +56,7 @@ public final class GroupAggregate {
       Result<T, A, O> result) {
     KeyedFlow.OnRecord<T, A, O> update = updating(ttl, aggregator, resultType, result);
     return ttl.process(
-        rows.keeping(SEVERAL),
+        rows,
         aggregator.fields(),
         name,
         aggregator.type(),
@@ -72,24 +65,16 @@ public final class GroupAggregate {
           update.handle(row, state, out);
           A totals = state.get();
           if (totals == null || aggregator.rows(totals) == 1) {
-            state.get(SEVERAL).clear();
-          } else if (aggregator.rows(totals) == 2 && Weights.of(row) > 0) {
-            awaitRetraction(state);
-          }
-        },
-        (_, state, _) -> {
-          long late =
-              System.currentTimeMillis() - Objects.requireNonNull(state.get(SEVERAL).firing());
-          if (late < OUTAGE_MILLIS || state.watermark() == Long.MAX_VALUE) {
+            state.cancelWake();
+          } else if (BARRIERS_CHECK) {
+            state.wakeAt(Scripted.UNSETTLED);
+          } else {
             throw Accumulators.severalRows();
           }
-          awaitRetraction(state);
+        },
+        (_, _, _) -> {
+          throw Accumulators.severalRows();
         });
-  }
-
-  private static void awaitRetraction(KeyState<?> state) {
-    long due = System.currentTimeMillis() + SEVERAL_MILLIS;
-    state.get(SEVERAL).set(due, due);
   }
 
   private static <T, A, O> KeyedFlow.OnRecord<T, A, O> updating(
@@ -101,6 +86,12 @@ public final class GroupAggregate {
         if (weight > 0) {
           A first = state.set(aggregator.add(aggregator.empty(), row, 1, state));
           Weights.emit(out, result.of(row, first, RowKind.INSERT));
+        }
+        return;
+      }
+      if (Weights.onlyRenews(row)) {
+        if (ttl.renew(state)) {
+          Weights.renew(out, result.of(row, before, RowKind.UPDATE_AFTER));
         }
         return;
       }

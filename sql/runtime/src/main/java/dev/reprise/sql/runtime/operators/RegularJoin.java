@@ -113,6 +113,10 @@ public final class RegularJoin {
     void take(L change, KeyState<?> state, Emitter<O> out) {
       int weight = Weights.of(change);
       L row = Weights.inserted(change);
+      if (Weights.onlyRenews(change)) {
+        renewWithResults(row, state, out);
+        return;
+      }
       long[] partners = {0};
       if (repeats || canPair.test(row)) {
         if ((repeats && own.renew(state, row)) || !own.accepts(state, row, weight)) {
@@ -130,6 +134,26 @@ public final class RegularJoin {
       }
       if (rule.leftOuter() && partners[0] == 0) {
         out.emit(rule.result().of(row, null, weight));
+      }
+    }
+
+    private void renewWithResults(L row, KeyState<?> state, Emitter<O> out) {
+      boolean[] alone = {true};
+      if (canPair.test(row)) {
+        if (!own.renew(state, row)) {
+          return;
+        }
+        others.forEach(
+            state,
+            (other, _) -> {
+              if (rule.condition().test(row, other)) {
+                alone[0] = false;
+                out.emit(rule.result().of(row, other, 0));
+              }
+            });
+      }
+      if (rule.leftOuter() && alone[0]) {
+        out.emit(rule.result().of(row, null, 0));
       }
     }
 

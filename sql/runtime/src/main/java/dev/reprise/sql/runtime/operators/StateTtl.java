@@ -114,6 +114,15 @@ public record StateTtl(long millis) {
         && !Objects.equals(state.get(TIMER).timeOf(true), deadline());
   }
 
+  /** Renews a key's value as if it had been written. Returns whether it now expires later. */
+  boolean renew(KeyState<?> state) {
+    if (!prolongs(state, null)) {
+      return false;
+    }
+    state.get(TIMER).set(true, deadline());
+    return true;
+  }
+
   private <S> void renewIfWritten(KeyState<S> state, @Nullable S before) {
     TimerState<Boolean> timer = state.get(TIMER);
     if (state.get() == null) {

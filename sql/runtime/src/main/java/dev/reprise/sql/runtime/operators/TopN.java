@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the first {@code limit} records of each key in some order. If the records are {@link
  * Weighted}, all of them are kept, since any may rise into the top.
+ *
+ * @param resends whether a top that is renewed is retracted and added again, and not sent with a weight of 0
  */
 public record TopN<T>(
     Class<T> type,
@@ -188,9 +190,15 @@ public record TopN<T>(
         Cutoff.class,
         resultType,
         (record, state, out) -> {
+          if (Weights.onlyRenews(record)) {
+            if (ttl.renew(state)) {
+              resend(state.get(field), result, out);
+            }
+            return;
+          }
           Cutoff before = state.get();
           apply(record, state, field, watcher, out);
-          if (resends && before != null && ttl.prolongs(state, before)) {
+          if (before != null && ttl.prolongs(state, before)) {
             resend(state.get(field), result, out);
           }
         });
@@ -203,8 +211,12 @@ public record TopN<T>(
       if (++rank > limit) {
         break;
       }
-      Weights.emit(out, result.of(entry.getValue(), rank, RowKind.UPDATE_BEFORE));
-      Weights.emit(out, result.of(entry.getValue(), rank, RowKind.UPDATE_AFTER));
+      if (resends) {
+        Weights.emit(out, result.of(entry.getValue(), rank, RowKind.UPDATE_BEFORE));
+        Weights.emit(out, result.of(entry.getValue(), rank, RowKind.UPDATE_AFTER));
+      } else {
+        Weights.renew(out, result.of(entry.getValue(), rank, RowKind.UPDATE_AFTER));
+      }
     }
   }
 
