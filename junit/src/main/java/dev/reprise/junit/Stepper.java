@@ -1,11 +1,11 @@
 package dev.reprise.junit;
 
-import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.runtime.planning.StateMeaningCheck;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.state.KeyedState;

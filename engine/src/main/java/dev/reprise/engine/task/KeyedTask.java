@@ -1,8 +1,8 @@
 package dev.reprise.engine.task;
 
-import dev.reprise.api.internal.Scripted;
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;

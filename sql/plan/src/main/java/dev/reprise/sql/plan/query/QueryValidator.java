@@ -1,8 +1,5 @@
 package dev.reprise.sql.plan.query;
 
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.validate.AggregatingScope;
-import org.apache.calcite.util.Static;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.reprise.sql.plan.functions.FlinkOperators;
@@ -22,16 +19,19 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.SqlTypeCoercionRule;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.sql.validate.AggregatingScope;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.util.NlsString;
+import org.apache.calcite.util.Static;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.Arrays;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.RowKind;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,8 @@ public final class GroupAggregate {
 
   /**
    * The same for a subquery that is used as a value. Its new row may come before the old one is
-   * retracted, so it fails only if it still has several at a barrier, or at the end of input. It must be among {@link Scripted#settledAtBarriers}.
+   * retracted, so it fails only if it still has several at a barrier, or at the end of input. It
+   * must be among {@link Scripted#settledAtBarriers}.
    */
   public static <K, T, A, O> Flow<O> ofOneRow(
       KeyedFlow<K, T> rows,

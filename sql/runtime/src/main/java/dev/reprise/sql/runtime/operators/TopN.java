@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps the first {@code limit} records of each key in some order. If the records are {@link
  * Weighted}, all of them are kept, since any may rise into the top.
  *
- * @param resends whether a top that is renewed is retracted and added again, and not sent with a weight of 0
+ * @param resends whether a top that is renewed is retracted and added again, and not sent with a
+ *     weight of 0
  */
 public record TopN<T>(
     Class<T> type,
