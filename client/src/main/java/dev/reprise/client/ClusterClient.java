@@ -5,7 +5,7 @@ import dev.reprise.connect.InputOrder;
 import dev.reprise.connect.source.FileRange;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.formats.table.LimitCheck;
+
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
@@ -670,12 +670,8 @@ public final class ClusterClient implements AutoCloseable {
                       output.getValue(),
                       plan.rowsOf(output.getKey()),
                       false,
-                      null)
-                  .ask(this);
-          String its =
-              own.limits() == null ? null : LimitCheck.atLevel(own.limits(), overview().level());
-          if (its != null) {
-            limits.put(output.getKey(), its);
+                      null, overview().level()).ask(this);
+ if (own.limits() != null) { limits.put(output.getKey(), own.limits());
           }
           tenancies.put(output.getKey(), own.tenancy());
         }

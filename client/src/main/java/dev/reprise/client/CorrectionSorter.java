@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts a repair's corrections into the last values to write, and those that are the user's. */
 final class CorrectionSorter {
-  interface Places {
+  interface Places extends MergedKeys.Hasher {
     /** Null if neither the code, the place nor the user has said. */
     @Nullable KeyMeaning meaning(String output) throws IOException;
 
@@ -31,16 +31,18 @@ final class CorrectionSorter {
 
   private final Places places;
   private final Taker taker;
+  private final MergedKeys merged;
   private final LastValues.Count count =
-      new LastValues.Count(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+      new LastValues.Count(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
 
-  private CorrectionSorter(Places places, Taker taker) {
+  private CorrectionSorter(Path folder, Places places, Taker taker) {
+ this.merged = new MergedKeys(folder, places);
     this.places = places;
     this.taker = taker;
   }
 
   static LastValues.Count sort(Path folder, Places places, Taker taker) throws IOException {
-    var sorter = new CorrectionSorter(places, taker);
+    var sorter = new CorrectionSorter(folder, places, taker);
     try (var all =
         Json.MAPPER
             .readerFor(JsonNode.class)
@@ -66,6 +68,8 @@ final class CorrectionSorter {
         || (correction.has("respelt") && places.mergesSpellings(output))
         || (undoesARow(correction) && places.hasOtherWriters(output))) {
       count.unknown().merge(output, 1L, Long::sum);
+    } else if (isLast && merged.of(output).contains(correction.path("key").asText())) {
+      count.merged().computeIfAbsent(output, _ -> new ArrayList<>()).add(correction.path("key").asText());
     } else if (isLast && (meaning == KeyMeaning.REPLACE || isNew(correction))) {
       count.keys().merge(output, 1L, Long::sum);
       String own = correction.path("id").asText().replaceFirst("c$", "");

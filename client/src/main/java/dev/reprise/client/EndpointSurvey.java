@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows an output's, if its records are rows
  * @param awaited whether another input waits for the end of this one
+ * @param level the feature level whose limits an output may give; 0 from release 0.5.0
  */
 public record EndpointSurvey(
     String pipeline,
@@ -24,21 +25,22 @@ public record EndpointSurvey(
     String url,
     @Nullable OutputRows rows,
     boolean awaited,
-    @Nullable OfRepair repair) {
+    @Nullable OfRepair repair, int level) {
   /**
    * What a repair asks of an output, in place of the usual checks.
    *
    * @param ofWriters whether it must know if anybody else has written there, which may take long
    * @param epoch the repair's, once it has one, or else 0
+   * @param keys those whose hashes it needs, as they are staged
    */
-  public record OfRepair(String publisher, boolean ofWriters, long epoch) {}
+  public record OfRepair(String publisher, boolean ofWriters, long epoch, @Nullable List<String> keys) {}
 
   /** As the methods of {@code Sink} say. A node of release 0.5.0 says nothing. */
   public record ForRepair(
       boolean keysReplace,
       boolean mergesSpellings,
       boolean hasOtherWriters,
-      @Nullable Long rowsSetAside) {}
+      @Nullable Long rowsSetAside, @Nullable List<@Nullable Long> keyHashes) {}
 
   /** No other kind of query starts with it. */
   private static final byte MARK = '?';
@@ -63,7 +65,7 @@ public record EndpointSurvey(
 
   static EndpointSurvey ofInput(
       String pipeline, StoredObject jar, String name, String url, boolean awaited) {
-    return new EndpointSurvey(pipeline, jar, true, name, url, null, awaited, null);
+    return new EndpointSurvey(pipeline, jar, true, name, url, null, awaited, null, 0);
   }
 
   /** The survey that a query is, or null. */

@@ -55,12 +55,13 @@ public final class LastValues {
    *     folders
    * @param unknown the lines of the keys whose right last values are not known
    * @param leftIfEvents the lines that are not written, where nothing says what the keys mean
+   * @param merged the keys that are left because their table takes each for another as well
    */
   public record Count(
       Map<String, Long> keys,
       Map<String, Long> left,
       Map<String, Long> unknown,
-      Map<String, Long> leftIfEvents) {}
+      Map<String, Long> leftIfEvents, Map<String, List<String>> merged) {}
 
   LastValues(Store store, RepairedState repair, long epoch, Path folder, Plan surveyed) {
     this.epoch = epoch;
@@ -164,7 +165,7 @@ public final class LastValues {
       this.port = port;
       trial = OutgoingValues.trial(port);
       String stored = surveyed.limitsOf(port.target());
-      limits = stored == null ? null : new LimitCheck(port.target(), port.rows(), stored);
+      limits = stored == null ? null : new LimitCheck(port.target(), port.rows(), OutgoingValues.unregistered(port.encoding()), stored);
     }
 
     void add(String id, Message message) throws IOException {

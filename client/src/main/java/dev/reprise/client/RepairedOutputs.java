@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import java.util.List;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.sink.Destination;
 import dev.reprise.engine.graph.Dataflow;
@@ -71,7 +72,7 @@ final class RepairedOutputs implements CorrectionSorter.Places {
   public boolean hasOtherWriters(String output) throws IOException {
     Plan.Tenancy tenancy = plan.tenancyOf(output);
     return tenancy == Plan.Tenancy.SHARED_ROWS
-        || (tenancy == Plan.Tenancy.SOLE && ask(new Question(output, true)).hasOtherWriters());
+        || (tenancy != Plan.Tenancy.SHARED_RECORDS && submission.outputs().containsKey(output) && ask(new Question(output, true)).hasOtherWriters());
   }
 
   @Override
@@ -80,26 +81,32 @@ final class RepairedOutputs implements CorrectionSorter.Places {
         && ask(new Question(output, false)).mergesSpellings();
   }
 
+  @Override
+  public @Nullable List<@Nullable Long> keyHashes(String output, List<String> keys)
+      throws IOException {
+    return plan.rowsOf(output) == null ? null : survey(output, false, 0, keys).keyHashes();
+  }
+
   /** As {@code Sink.rowsSetAside}. */
   @Nullable Long rowsSetAside(String output, long epoch) throws IOException {
-    return survey(output, false, epoch).rowsSetAside();
+    return survey(output, false, epoch, null).rowsSetAside();
   }
 
   private EndpointSurvey.ForRepair ask(Question question) throws IOException {
     EndpointSurvey.ForRepair answer = answers.get(question);
     if (answer == null) {
-      answer = survey(question.output, question.ofWriters, 0);
+      answer = survey(question.output, question.ofWriters, 0, null);
       answers.put(question, answer);
     }
     return answer;
   }
 
-  private EndpointSurvey.ForRepair survey(String output, boolean ofWriters, long epoch)
+  private EndpointSurvey.ForRepair survey(String output, boolean ofWriters, long epoch, @Nullable List<String> keys)
       throws IOException {
     String url = Objects.requireNonNull(submission.outputs().get(output));
     String publisher =
         Destination.of(submission.name(), output, url, pedigree).publisher(submission, store);
-    var asked = new EndpointSurvey.OfRepair(publisher, ofWriters, epoch);
+    var asked = new EndpointSurvey.OfRepair(publisher, ofWriters, epoch, keys);
     return Objects.requireNonNullElse(
         new EndpointSurvey(
                 submission.name(),
@@ -109,9 +116,8 @@ final class RepairedOutputs implements CorrectionSorter.Places {
                 url,
                 plan.rowsOf(output),
                 false,
-                asked)
-            .ask(client)
+                asked, 0).ask(client)
             .repair(),
-        new EndpointSurvey.ForRepair(false, false, false, null));
+        new EndpointSurvey.ForRepair(false, false, false, null, null));
   }
 }

@@ -86,7 +86,7 @@ class RepairFolderTest {
     var outputs = new RepairedOutputs(null, null, null, submission, PLAN, null, Map.of());
 
     assertThat(CorrectionSorter.sort(dir, outputs, (_, _, _) -> {}))
-        .isEqualTo(new LastValues.Count(Map.of(), Map.of("out", 1L), Map.of(), Map.of()));
+        .isEqualTo(new LastValues.Count(Map.of(), Map.of("out", 1L), Map.of(), Map.of(), Map.of()));
   }
 
   private static History committedAt(long millis) {

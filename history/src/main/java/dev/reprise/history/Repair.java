@@ -90,6 +90,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended, boolea
       }
       Trial trial = run.result(true);
       if (!history.ended()) {
+        run.lines.writeKeys(folder.resolve(RepairedState.KEYS));
         save(run, archive, first, subject, Stores.open(folder.toAbsolutePath().toString()));
       }
       return new Repair(trial, folder.toString(), history.ended(), run.lacksLastValues);

@@ -43,7 +43,7 @@ final class TrialRun implements Closeable {
   final byte @Nullable [] jar;
 
   final Scratch scratch;
-  private final LineChanges lines;
+  final LineChanges lines;
   final PipelineRun flow;
 
   private Archive archive;

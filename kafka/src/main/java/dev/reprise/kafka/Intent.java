@@ -149,6 +149,11 @@ record Intent(
         Integer.parseInt(words[marker ? 4 : 10]));
   }
 
+  /** Tells a lane's offset from that of any other group. */
+  static boolean isIn(OffsetAndMetadata stored) {
+    return stored.metadata().startsWith(KIND + " ");
+  }
+
   private static boolean hasFields(OffsetAndMetadata stored) {
     return stored.metadata().contains(" ");
   }

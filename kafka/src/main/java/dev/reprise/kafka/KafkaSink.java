@@ -1,5 +1,10 @@
 package dev.reprise.kafka;
 
+import org.apache.kafka.common.record.internal.CompressionType;
+import java.util.Optional;
+import dev.reprise.api.connect.ColumnLimit;
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -51,6 +56,9 @@ final class KafkaSink implements ParallelSink, ReadableSink {
   /** The producer's whole buffer. Left alone, it refuses 1 MiB whatever the topic takes. */
   private static final int MAX_REQUEST_BYTES = 32 << 20;
 
+  /** Room for the headers of a batch and of its one record, and for that record's id. */
+  private static final int FRAMING_BYTES = 256;
+
   private final Settings settings;
   private final String name;
   private final String topic;
@@ -81,12 +89,48 @@ final class KafkaSink implements ParallelSink, ReadableSink {
     topics.await(topics.partitions());
   }
 
+  /** The topic's limit holds after compression, so then only the broker can tell. */
+  @Override
+  public List<ColumnLimit> limits(@Nullable RowSchema schema) throws IOException {
+    return options.compression().type() != CompressionType.NONE
+        ? List.of()
+        : mostBytes().stream()
+            .map(it -> ColumnLimit.messageBytes(it - FRAMING_BYTES, "its topic's max.message.bytes of " + it))
+            .toList();
+  }
+
+  private Optional<Long> mostBytes() throws IOException {
+    return topics.leastNumber(ConfigResource.Type.TOPIC, topic, TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
+  }
+
   @Override
   public Contents contents(@Nullable RowSchema schema) throws IOException {
     var partitions = topics.await(topics.partitions()).keySet();
     var starts = topics.offsets(partitions, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
     var ends = topics.offsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     return starts.equals(ends) ? Contents.NOTHING : Contents.OTHER_RECORDS;
+  }
+
+  /** Reads the whole topic. */
+  @Override
+  public boolean hasOtherWriters(String publisher) throws IOException {
+    return new TopicContents(settings, topics, options.transactionTimeout())
+        .hasMessagesOfOutsidersOr(producersBesides(publisher));
+  }
+
+  /** The last producer of each lane by which another pipeline has written to the topic. */
+  private Set<Long> producersBesides(String publisher) throws IOException {
+    String own = "-" + Output.writerOf(publisher);
+    List<String> groups =
+        topics.groups().stream().filter(it -> it.matches(".*-\\d+") && !it.contains(own)).toList();
+    Set<Long> producers = new HashSet<>();
+    for (OffsetAndMetadata stored : topics.offsetsIn(new TopicPartition(topic, 0), groups)) {
+      Intent intent = Intent.isIn(stored) ? Intent.fromOffsets(Map.of(0, stored), "of " + topic) : null;
+      if (intent != null) {
+        producers.add(intent.producerId());
+      }
+    }
+    return producers;
   }
 
   @Override
@@ -186,8 +230,7 @@ final class KafkaSink implements ParallelSink, ReadableSink {
   private synchronized Lane.Options fittingOptions() throws IOException {
     if (fitted == null) {
       fitted =
-          topics
-              .leastNumber(ConfigResource.Type.TOPIC, topic, "max.message.bytes")
+          mostBytes()
               .map(options::withBatchesUnder)
               .orElse(options);
     }

@@ -1,5 +1,7 @@
 package dev.reprise.kafka;
 
+import java.util.function.Predicate;
+import java.util.Set;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.ReadableSink;
 import java.io.IOException;
@@ -21,6 +23,10 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Reads all the committed messages of an output's topic. */
 final class TopicContents {
+  private interface Taker {
+    void message(Message message) throws IOException;
+  }
+
   private final Settings settings;
   private final Map<TopicPartition, Topics.Place> places;
   private final Map<TopicPartition, Long> ends;
@@ -45,17 +51,27 @@ final class TopicContents {
 
   /** Returns what {@link ReadableSink.Stakes#outsiders} is. */
   String readInto(ReadableSink.Holdings into) throws IOException {
-    read(into, false);
+    read(into::message,  false);
     if (misplaced) {
       // The topic has gained partitions, and a key's newest messages are in the one that it has
       // now.
-      read(into, true);
+      read(into::message,  true);
     }
-    findUnmarked();
+    // An at-least-once output leaves no mark to say whose its messages are, and uses no transaction.
+    findForeign(batch -> !batch.isTransactional());
     return foreign.isEmpty() ? "" : foreign.toString();
   }
 
-  private void read(ReadableSink.Holdings into, boolean onlyInPlace) throws IOException {
+  /** Whether anything but Reprise has written a key, or one of these producers has written. */
+  boolean hasMessagesOfOutsidersOr(Set<Long> producers) throws IOException {
+    read(_ -> {}, false);
+    if (foreign.isEmpty() && !producers.isEmpty()) {
+      findForeign(batch -> !batch.isControlBatch() && producers.contains(batch.producerId()));
+    }
+    return !foreign.isEmpty();
+  }
+
+  private void read(Taker into, boolean onlyInPlace) throws IOException {
     try (Consumer<byte[], byte[]> consumer = settings.consumer()) {
       consumer.assign(ends.keySet());
       consumer.seekToBeginning(ends.keySet());
@@ -90,10 +106,7 @@ final class TopicContents {
     }
   }
 
-  /**
-   * An at-least-once output leaves no mark to say whose its messages are, and uses no transaction.
-   */
-  private void findUnmarked() throws IOException {
+  private void findForeign(Predicate<RecordBatch> isForeign) throws IOException {
     Map<TopicPartition, ReadBack.Reader> scans = new HashMap<>();
     firsts.forEach((partition, first) ->
         scans.put(
@@ -109,7 +122,7 @@ final class TopicContents {
               @Override
               public void take(RecordBatch batch) {
                 position = batch.nextOffset();
-                if (!batch.isTransactional()) {
+                if (isForeign.test(batch)) {
                   foreign.merge(partition.partition(), batch.lastOffset(), Math::max);
                 }
               }

@@ -291,6 +291,16 @@ public interface Sink extends Closeable {
   }
 
   /**
+   * A hash of each row's key as the place would hold it, which is the same for keys that it rounds
+   * or parses to one, and null for a key that it can't hold. A repair leaves such keys alone. The
+   * list is null if the place holds every key of this schema as it is given.
+   */
+  default @Nullable List<@Nullable Long> keyHashes(RowSchema schema, List<TableRow> keys)
+      throws IOException {
+    return null;
+  }
+
+  /**
    * How many rows of an epoch the sink has set aside so far, or null if it never sets any aside.
    */
   default @Nullable Long rowsSetAside(String publisher, long epoch) throws IOException {

@@ -1,5 +1,6 @@
 package dev.reprise.cli.operate;
 
+import dev.reprise.replay.verify.Verdict;
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.KeysOption;
 import dev.reprise.cli.terminal.Pairs;
@@ -72,6 +73,7 @@ public final class UpgradeCommand extends ControlCommand {
   @Mixin KeysOption keys;
 
   private @Nullable AppliedRepair applied;
+  private boolean leftKeys;
 
   /** An earlier --out may have overruled the script, or the script may have been edited. */
   static void refuseUnaskedMoves(
@@ -111,9 +113,14 @@ public final class UpgradeCommand extends ControlCommand {
                             name, repair, change.redirecting(redirected), meanings)));
     client.leftBehindSince(earlier).forEach(Terminal::note);
     if (applied != null && repair != null) {
-      RepairNotes.print(applied, repair);
+      leftKeys = !RepairNotes.print(applied, repair);
     }
     return status;
+  }
+
+  @Override
+  int exitCode(PipelineStatus status) {
+    return leftKeys ? Verdict.Outcome.CANNOT_VERIFY.exitCode() : super.exitCode(status);
   }
 
   private PipelineStatus noting(ClusterClient.Repaired outcome) {

@@ -17,7 +17,7 @@ public final class RepairNotes {
     print(repair.count(), folder);
     List<String> refusals = repair.awaitRefusals();
     refusals.forEach(Terminal::note);
-    return refusals.isEmpty() && repair.count().unknown().isEmpty();
+    return refusals.isEmpty() && repair.count().unknown().isEmpty() && repair.count().merged().isEmpty();
   }
 
   private static void print(LastValues.Count count, Path folder) {
@@ -40,6 +40,13 @@ public final class RepairNotes {
             Terminal.note(
                 "%s has keys whose values are not known, which stay as they are; mend those by hand from the lines marked lastValueUnknown, undoes or respelt in %s"
                     .formatted(output, file)));
+    count
+        .merged()
+        .forEach((output, keys) ->
+            keys.forEach(key ->
+                Terminal.note(
+                    "%s has one row for %s and another key, which stays as it is; mend it by hand"
+                        .formatted(output, key))));
     count
         .leftIfEvents()
         .keySet()

@@ -201,7 +201,7 @@ final class Endpoints {
           return new EndpointSurvey.Answer(
               List.of(), null, null, null, answer(survey.repair(), sink, survey.rows()));
         }
-        String limits = ConnectorSink.check(sink, survey.rows());
+        String limits = ConnectorSink.check(sink, survey.rows(), survey.level());
         if (OutputUrl.parse(survey.url()).atOnce()) {
           sink.writer();
         }
@@ -220,6 +220,7 @@ final class Endpoints {
         sink.keysReplace(),
         ConnectorSink.mergesSpellings(sink, rows),
         asked.ofWriters() && sink.hasOtherWriters(asked.publisher()),
-        asked.epoch() == 0 ? null : sink.rowsSetAside(asked.publisher(), asked.epoch()));
+        asked.epoch() == 0 ? null : sink.rowsSetAside(asked.publisher(), asked.epoch()),
+ asked.keys() == null || rows == null ? null : ConnectorSink.keyHashes(sink, rows, asked.keys()));
   }
 }

@@ -1,5 +1,9 @@
 package dev.reprise.connect.sink;
 
+import dev.reprise.api.Message;
+import dev.reprise.data.json.BadLine;
+import dev.reprise.api.connect.TableRow;
+import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -82,10 +86,11 @@ public final class ConnectorSink implements PartSink {
   }
 
   /** Has a sink refuse an output that it could not publish, and returns its limits for the plan. */
-  public static @Nullable String check(Sink sink, @Nullable OutputRows rows) throws IOException {
+  public static @Nullable String check(Sink sink, @Nullable OutputRows rows, int level) throws IOException {
     RowSchema schema = StagedRows.schemaOf(rows);
     sink.check(schema);
-    return LimitCheck.toStore(sink.limits(schema));
+    String all = LimitCheck.toStore(sink.limits(schema));
+ return all == null ? null : LimitCheck.atLevel(all, level);
   }
 
   /** The tenancy that a pipeline would have if it came to the sink's place now. */
@@ -104,6 +109,30 @@ public final class ConnectorSink implements PartSink {
 
   public static boolean mergesSpellings(Sink sink, @Nullable OutputRows rows) throws IOException {
     return sink.mergesSpellings(StagedRows.schemaOf(rows));
+  }
+
+  /** As {@link Sink#keyHashes}, for staged keys. One of another version's columns has none. */
+  public static @Nullable List<@Nullable Long> keyHashes(
+      Sink sink, OutputRows rows, List<String> keys) throws IOException {
+    var staged = new StagedRows(rows);
+    Map<Integer, TableRow> readable = new LinkedHashMap<>();
+    for (int i = 0; i < keys.size(); i++) {
+      var deletion = new Message(keys.get(i).getBytes(UTF_8), null, List.of(), Message.NO_TIMESTAMP);
+      try {
+        readable.put(i, staged.read("", deletion));
+      } catch (BadLine _) {
+        // It equals no key of these rows.
+      }
+    }
+    var found = sink.keyHashes(staged.schema(), List.copyOf(readable.values()));
+    if (found == null) {
+      return null;
+    }
+    List<@Nullable Long> hashes = new ArrayList<>();
+    for (int i = 0, next = 0; i < keys.size(); i++) {
+      hashes.add(readable.containsKey(i) ? found.get(next++) : null);
+    }
+    return hashes;
   }
 
   /** What a connector's marks say, if it has any. */

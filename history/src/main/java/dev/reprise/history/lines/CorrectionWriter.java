@@ -132,6 +132,15 @@ final class CorrectionWriter implements Closeable {
     }
   }
 
+  /** A line that only names a key, as a correction does. */
+  void key(String output, byte[] key) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("output", output);
+    write("key", key);
+    json.writeEndObject();
+    json.writeRaw('\n');
+  }
+
   void commit() throws IOException {
     json.flush();
     channel.force(true);

@@ -28,7 +28,7 @@ import java.util.TreeMap;
 final class EarlierLines {
   interface Listener {
     /** {@code text} lacks its line feed. */
-    void line(RouteIds route, long number, Bytes text);
+    void line(RouteIds route, long number, Bytes text) throws IOException;
   }
 
   private final Archive archive;

@@ -1,5 +1,6 @@
 package dev.reprise.history.lines;
 
+import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -53,6 +54,9 @@ final class KeyChanges implements Closeable {
   private final KeySpellings spellings;
   private final Set<KeySpace> differing = new HashSet<>();
 
+  /** By output, the tables that get last values. */
+  private final Map<String, String> correctedTables = new TreeMap<>();
+
   /** The tables from which production deleted a row that the corrections bring back. */
   private final Set<String> refilled = new TreeSet<>();
 
@@ -63,7 +67,7 @@ final class KeyChanges implements Closeable {
     this.table = new KeyTable(scratch);
     this.spaces = spaces;
     this.sharedRows = new SharedRows(table);
-    this.spellings = new KeySpellings(table);
+    this.spellings = new KeySpellings(table, new Spool(scratch));
     this.listed = new Spool(scratch);
   }
 
@@ -270,6 +274,9 @@ final class KeyChanges implements Closeable {
 
   /** A last line that was published is withdrawn and added, so the count of lines stays right. */
   private void writeLastValue(Row row, RouteIds route, CorrectionWriter out) throws IOException {
+    if (route.space().form() == KeySpace.Form.COLUMNS) {
+      correctedTables.put(route.output(), route.table());
+    }
     String published = route.published() + row.number;
     Bytes text = table.text(row);
     CorrectionWriter.Mark respelt =
@@ -308,6 +315,12 @@ final class KeyChanges implements Closeable {
     MessageLines.write(
         MessageLines.NO_OFFSET, new Message(key, null, List.of(), Message.NO_TIMESTAMP), out);
     return Bytes.of(out);
+  }
+
+  void writeKeys(Path file) throws IOException {
+    if (!correctedTables.isEmpty()) {
+      spellings.write(correctedTables, file);
+    }
   }
 
   /** No key counts as unknown unless corrections were written. */
@@ -359,7 +372,7 @@ final class KeyChanges implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (table) {
+    try (table; spellings) {
       listed.close();
     }
   }

@@ -1,21 +1,35 @@
 package dev.reprise.history.lines;
 
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.io.IOException;
+import java.io.Closeable;
 import dev.reprise.data.bytes.Bytes;
 
 /**
  * Finds the keys that were written in several ways which a table may take for one. Only the table
  * knows whether it does.
  */
-final class KeySpellings {
+final class KeySpellings implements Closeable {
   private final KeyTable table;
 
-  /** It adds a row for each {@linkplain OutputKey#folded folded} key, with its last spelling. */
-  KeySpellings(KeyTable table) {
+  /** Each key of a table, once. */
+  private final Spool met;
+
+  private long metKeys;
+  private final List<String> tables = new ArrayList<>();
+
+  /** It adds a row for each {@linkplain OutputKey#folded folded} key, with its last spelling, and one for each key. */
+  KeySpellings(KeyTable table, Spool met) {
+ this.met = met;
     this.table = table;
   }
 
   /** Takes a line of either side. */
-  void note(KeySpace space, OutputKey key, Bytes line) {
+  void note(KeySpace space, OutputKey key, Bytes line) throws IOException {
     OutputKey folded = OutputKey.folded(space, line);
     if (folded != null) {
       KeyTable.Row row = table.select(folded);
@@ -23,11 +37,50 @@ final class KeySpellings {
       row.hasValue = true;
       row.was = key.low();
       table.put(row);
+      meet(space.table(), key.ofWholeRow(space), requireNonNull(OutputKey.bytesOf(line)));
+    }
+  }
+
+  private void meet(String place, OutputKey key, Bytes text) throws IOException {
+    KeyTable.Row row = table.select(new OutputKey(key.high(), ~key.low()));
+    if (!row.hasValue) {
+      row.hasValue = true;
+      table.put(row);
+      if (!tables.contains(place)) {
+        tables.add(place);
+      }
+      met.out().writeInt(tables.indexOf(place));
+      met.out().writeInt(text.length());
+      met.out().write(text.array(), text.from(), text.length());
+      metKeys++;
+    }
+  }
+
+  /** Lists, for each of these outputs, every key of the table that it is mapped to. */
+  void write(Map<String, String> outputs, Path file) throws IOException {
+    met.close();
+    try (var in = met.open();
+        var out = new CorrectionWriter(file)) {
+      for (long i = 0; i < metKeys; i++) {
+        String place = tables.get(in.readInt());
+        byte[] key = in.readNBytes(in.readInt());
+        for (var output : outputs.entrySet()) {
+          if (output.getValue().equals(place)) {
+            out.key(output.getKey(), key);
+          }
+        }
+      }
+      out.commit();
     }
   }
 
   boolean areSeveral(KeySpace space, Bytes line) {
     OutputKey folded = OutputKey.folded(space, line);
     return folded != null && table.select(folded).unknown;
+  }
+
+  @Override
+  public void close() throws IOException {
+    met.close();
   }
 }

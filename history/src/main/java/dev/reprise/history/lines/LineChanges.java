@@ -159,6 +159,11 @@ public final class LineChanges implements Closeable {
     return new Sum(rows, moved, keys.sum(), corrected ? keys.uncorrected(ran) : List.of());
   }
 
+  /** Lists the keys that were met in the tables which {@link #finish} corrected, if any. */
+  public void writeKeys(Path file) throws IOException {
+    keys.writeKeys(file);
+  }
+
   /** A line with a key has only moved if all of that key's lines are in the order that they had. */
   private long markMovedByKey() throws IOException {
     long moved = 0;

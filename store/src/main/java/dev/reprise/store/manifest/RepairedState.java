@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * corrections.jsonl
  * code.jar
  * state/N-…      the runs that the repair wrote. Its snapshots also name some of the pipeline's own
+ * keys.jsonl     each key that the repair met in the tables that it corrects, if there are any
  * repair.json    this record, as {@link VersionedJson}. It is written last
  * </pre>
  *
@@ -47,6 +48,7 @@ public record RepairedState(
     @Nullable CodeFile file,
     @Nullable GivenUrls urls) {
   public static final String CORRECTIONS = "corrections.jsonl";
+  public static final String KEYS = "keys.jsonl";
   public static final String CODE = "code.jar";
   public static final String RUNS = "state/";
   private static final String NAME = "repair.json";

@@ -1,9 +1,11 @@
 package dev.reprise.faults.kafka;
 
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.faults.rig.Wait;
@@ -213,35 +215,85 @@ class RepairsIT {
     assertThat(String.join(" ", numbers(out))).isEqualTo(expected);
   }
 
-  /** A known issue: the inner assertion is what should hold, and is expected to fail. */
-  @Test
-  void anotherProducersMessageShouldGetNoTombstone() throws Exception {
-    name = "beside";
+  @ParameterizedTest
+  @CsvSource({"producer, 10 77 20", "pipeline, 10 10 20", "expired, 10 deleted 20"})
+  void anotherWritersMessageGetsNoTombstone(String other, String expected) throws Exception {
+    name = "beside-" + other;
+    String out = name + "-out";
     rig.topics(name, 1);
     rig.send(name, 0, 10, 11);
+    if (other.equals("expired")) {
+      writeByAnotherPipeline(out, 1);
+      rig.kafka
+          .admin()
+          .deleteRecords(Map.of(new TopicPartition(out, 0), RecordsToDelete.beforeOffset(-1)))
+          .all()
+          .get();
+    }
     rig.submit(name, "keyed", "", "");
-    rig.awaitOutput(name, 1);
-    rig.producer.send(new ProducerRecord<>("beside-out", "k1", "77")).get();
+    Rig.eventually(() -> numbers(out).size() == 1);
     rig.client.stop(name);
+    if (other.equals("producer")) {
+      rig.producer.send(new ProducerRecord<>(out, "k1", "77")).get();
+    } else if (other.equals("pipeline")) {
+      writeByAnotherPipeline(out, 2);
+    }
 
-    assertThat(
-            run(
-                "repair",
-                name,
-                "--set=drop=10",
-                "--from-epoch=1",
-                "--apply",
-                "--keys=out=replace",
-                "-o",
-                dir.resolve(name)))
-        .as(said)
-        .isIn(0, CANNOT_VERIFY);
+    int exit =
+        run("repair", name, "--set=drop=10", "--from-epoch=1", "--apply", "--keys=out=replace", "-o", dir.resolve(name));
+
+    assertThat(exit).as(said).isEqualTo(expected.contains("deleted") ? 0 : CANNOT_VERIFY);
     rig.client.resume(name);
     rig.send(name, 0, 20, 21);
-    Rig.eventually(() -> numbers("beside-out").contains("20"));
-    List<String> numbers = numbers("beside-out");
-    assertThatThrownBy(() -> assertThat(numbers).doesNotContain("deleted"))
-        .isInstanceOf(AssertionError.class);
+    Rig.eventually(() -> numbers(out).contains("20"));
+    assertThat(String.join(" ", numbers(out))).isEqualTo(expected);
+  }
+
+  private void writeByAnotherPipeline(String topic, int recordsAfter) throws Exception {
+    String own = name;
+    submit(
+        "other-" + own,
+        """
+        CREATE TABLE out_ (id STRING PRIMARY KEY NOT ENFORCED, n BIGINT) WITH ('connector' = 'upsert-kafka', 'topic' = '%s',
+          'key.format' = 'raw', 'value.format' = 'json', 'value.fields-include' = 'EXCEPT_KEY', 'properties.bootstrap.servers' = '%s');
+        INSERT INTO out_ SELECT id, n FROM events;
+        """
+            .formatted(topic, rig.broker.address()),
+        "k1",
+        10);
+    Rig.eventually(() -> numbers(topic).size() == recordsAfter);
+    rig.client.stop(name);
+    name = own;
+  }
+
+  @Test
+  void keysThatTheirColumnRoundsOrParsesToOneAreLeft() throws Exception {
+    server.sql(
+        """
+        CREATE TABLE sizes (id numeric(4, 1) PRIMARY KEY, n bigint);
+        CREATE TABLE dates (id date PRIMARY KEY, n bigint)\
+        """);
+    String script =
+        table("sizes", "sizes", "n").replace("id STRING", "id DECIMAL(5, 2)")
+            + table("dates", "dates", "n")
+            + """
+            INSERT INTO sizes SELECT CAST(n * 0.01 AS DECIMAL(5, 2)), n FROM events WHERE %1$s;
+            INSERT INTO dates SELECT id, n FROM events WHERE %1$s;
+            """;
+    submit("rounded", script.formatted("TRUE"), "Jan 2 2026", 101);
+    awaitRows("sizes", "1.0|101");
+    send("2026-01-02", 100, "Jan 3 2026", 201);
+    awaitRows("dates", "2026-01-02|100", "2026-01-03|201");
+
+    assertThat(repair(script.formatted("n NOT IN (100, 201)"), 1, "--stop")).as(said).isZero();
+    assertThat(run("upgrade", name, "--repair", mended, "--apply"))
+        .as(said)
+        .isEqualTo(CANNOT_VERIFY);
+
+    assertThat(said).contains("2026-01-02", "1.00");
+    resumeWith("2026-01-04", 300);
+    awaitRows("sizes", "1.0|100", "3.0|300");
+    awaitRows("dates", "2026-01-02|100", "2026-01-04|300");
   }
 
   @Test

@@ -98,6 +98,18 @@ record ColumnFit(RowSchema schema, List<Column> columns) {
     }
   }
 
+  /** Whether no column of the key rounds, trims or parses what it is given. */
+  boolean keepsKeysAsGiven() {
+    return key().stream()
+        .allMatch(it ->
+            switch (schema.columns().get(columns.indexOf(it)).type().name()) {
+              case BOOLEAN, BYTES, UUID, DATE -> true;
+              case INT, LONG -> it.isInteger();
+              case STRING -> it.typeName().equals("text");
+              default -> false;
+            });
+  }
+
   boolean hasId() {
     return columns.size() > schema.columns().size();
   }

@@ -1,5 +1,6 @@
 package dev.reprise.plugins.postgres;
 
+import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.api.connect.Sink;
@@ -36,9 +37,7 @@ final class KeySpellings {
     if (fit.key().isEmpty()) {
       return;
     }
-    Sql.run(
-        connection,
-        "CREATE TEMP TABLE %s (LIKE %s, reprise_key text)".formatted(TABLE, RowLoader.STAGING));
+    createTable();
     for (Sink.Part part : parts) {
       part.readRows(this::add);
     }
@@ -54,6 +53,49 @@ final class KeySpellings {
       }
     }
     Sql.run(connection, "DROP TABLE " + TABLE);
+  }
+
+  /** As {@link Sink#keyHashes}. */
+  List<@Nullable Long> hashes(List<TableRow> keys) throws SQLException, IOException {
+    createTable();
+    for (TableRow key : keys) {
+      add(key);
+    }
+    flush();
+    List<String> parts = new ArrayList<>();
+    for (Column column : fit.key()) {
+      parts.add(
+          "hash_array_extended(ARRAY[%s%s], 0)"
+              .formatted(column.quoted(), hasSeveralTexts(column) ? "" : "::text"));
+      if (column.typeName().equals("numeric")) {
+        parts.add(column.quoted() + " < 0"); // Its own hash leaves the sign out.
+      }
+    }
+    Map<@Nullable String, Long> found = new HashMap<>();
+    Sql.query(
+            connection,
+            "SELECT reprise_key, hashtextextended(concat_ws(' ', %s) COLLATE \"C\", 0) FROM %s"
+                .formatted(String.join(", ", parts), TABLE),
+            row -> Map.entry(row.getString(1), row.getLong(2)))
+        .forEach(it -> found.put(it.getKey(), it.getValue()));
+    Sql.run(connection, "DROP TABLE " + TABLE);
+    List<@Nullable Long> hashes = new ArrayList<>();
+    keys.forEach(it -> hashes.add(found.get(it.key())));
+    return hashes;
+  }
+
+  /**
+   * Whether equal values may print differently. Others are hashed as texts, since a type's own hash
+   * may be missing, or may fold 64 bits into 32.
+   */
+  private static boolean hasSeveralTexts(Column column) {
+    return column.typeName().matches("numeric|float[48]|interval|jsonb|citext");
+  }
+
+  private void createTable() throws SQLException {
+    Sql.run(
+        connection,
+        "CREATE TEMP TABLE %s (LIKE %s, reprise_key text)".formatted(TABLE, RowLoader.STAGING));
   }
 
   /** Passes each row on with the usual spelling as its {@link TableRow#key}, and its own values. */

@@ -163,9 +163,18 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
 
   /** The marks of the families whose names pass a test. */
   List<String> marksOf(Predicate<String> families) throws SQLException {
+    return ofMarks("mark", families);
+  }
+
+  /** The transaction that last wrote each of those marks, even if it left the mark as it was. */
+  List<String> versionsOfMarks(Predicate<String> families) throws SQLException {
+    return ofMarks("xmin", families);
+  }
+
+  private List<String> ofMarks(String column, Predicate<String> families) throws SQLException {
     return Sql.query(
             connection,
-            "SELECT family, mark FROM %s WHERE table_name = ?".formatted(table.beside(MARKS)),
+            "SELECT family, %s FROM %s WHERE table_name = ? ORDER BY family, writer".formatted(column, table.beside(MARKS)),
             row -> Map.entry(row.getString(1), row.getString(2)),
             table.name())
         .stream()

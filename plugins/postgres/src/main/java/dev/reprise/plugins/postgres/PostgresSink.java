@@ -167,6 +167,20 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
   }
 
   @Override
+  public @Nullable List<@Nullable Long> keyHashes(RowSchema schema, List<TableRow> keys)
+      throws IOException {
+    if (use(own -> ColumnFit.of(own.table(), schema, url.option("id-column")).keepsKeysAsGiven())) {
+      return null;
+    }
+    return use(own -> {
+      begin(own.connection());
+      var hashes = new KeySpellings(own.connection(), loader(own, schema).fit).hashes(keys);
+      commit(own.connection());
+      return hashes;
+    });
+  }
+
+  @Override
   public @Nullable Long rowsSetAside(String publisher, long epoch) throws IOException {
     return setsAside ? use(own -> own.countSetAside(publisher, epoch)) : null;
   }

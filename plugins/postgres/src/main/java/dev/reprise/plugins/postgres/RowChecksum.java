@@ -1,5 +1,7 @@
 package dev.reprise.plugins.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.UUID;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.api.connect.Sink;
@@ -15,12 +17,23 @@ import java.util.List;
 record RowChecksum(OwnTables own, String publisher) {
   private static final String FAMILIES = "rows of ";
 
+  /** Of the marks that say how others' notes stood when a publisher first wrote. */
+  private static final String ARRIVALS = "rows before ";
+
+  private String arrival() {
+    return ARRIVALS + Sink.Output.writerOf(publisher);
+  }
+
   private String family() {
     return FAMILIES + Sink.Output.writerOf(publisher);
   }
 
-  /** Whether a family's marks are such notes. */
+  /** Whether a family's marks are this class's. */
   static boolean isNotedIn(String family) {
+    return holdsSums(family) || family.startsWith(ARRIVALS);
+  }
+
+  private static boolean holdsSums(String family) {
     return family.startsWith(FAMILIES);
   }
 
@@ -29,7 +42,7 @@ record RowChecksum(OwnTables own, String publisher) {
    * it.
    */
   static long unexplained(OwnTables own, List<PostgresTable.Column> columns) throws SQLException {
-    return sum(own, columns) - total(own.marksOf(RowChecksum::isNotedIn));
+    return sum(own, columns) - total(own.marksOf(RowChecksum::holdsSums));
   }
 
   private static long total(List<String> notes) {
@@ -50,15 +63,31 @@ record RowChecksum(OwnTables own, String publisher) {
   }
 
   void add(long change) throws SQLException {
+    if (own.marks(family()).isEmpty()) {
+      String others = othersNotes();
+      if (!others.isEmpty()) {
+        own.mark(arrival(), own.output(), others);
+      }
+    }
     own.addToMark(family(), change);
   }
 
+  /** It changes whenever another publisher writes, and is empty if none ever has. */
+  private String othersNotes() throws SQLException {
+    List<String> versions = own.versionsOfMarks(it -> holdsSums(it) && !it.equals(family()));
+    return versions.isEmpty()
+        ? ""
+        : UUID.nameUUIDFromBytes(versions.toString().getBytes(UTF_8)).toString();
+  }
+
   /**
-   * Reads the whole table. Another publisher's note counts whatever it says, since writing a row as
-   * it already is adds nothing.
+   * Reads the whole table. Any later write of another publisher counts, since writing a row as it
+   * already is adds nothing. Earlier ones show in the sum, unless their rows were gone by then.
    */
   boolean matches(PostgresTable table) throws SQLException {
-    return own.marksOf(it -> isNotedIn(it) && !it.equals(family())).isEmpty()
+    List<String> before = own.marks(arrival());
+    String others = othersNotes();
+    return (before.isEmpty() ? others.isEmpty() : before.stream().allMatch(others::equals))
         && total(own.marks(family())) == sum(own, table.columns());
   }
 

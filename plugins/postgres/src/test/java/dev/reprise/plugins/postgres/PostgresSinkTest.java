@@ -1,5 +1,6 @@
 package dev.reprise.plugins.postgres;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -182,6 +183,25 @@ class PostgresSinkTest {
         assertThat(sink.hasOtherWriters("p-1")).as(next).isEqualTo(next.equals("q-1"));
       }
     }
+  }
+
+  @Test
+  void anEarlierPublisherCountsOnlyOnceItWritesAgain() throws IOException {
+    server.sql("CREATE TABLE t (id int8 PRIMARY KEY, name text)");
+    List<Boolean> answers = new ArrayList<>();
+    for (String next : List.of("q-1", "p-1", "p-1", "q-1", "p-1")) {
+      publisher = next;
+      publish(
+          sink("t"), Format.<Person>rows().key("id"), Person.class, List.of(new Person(1, "a")));
+      try (Sink sink = sink("t")) {
+        answers.add(sink.hasOtherWriters("p-1"));
+      }
+      if (answers.size() == 1) {
+        server.sql("TRUNCATE t");
+      }
+      server.sql("VACUUM (FULL, FREEZE) reprise_marks");
+    }
+    assertThat(answers).containsExactly(true, false, false, true, true);
   }
 
   private <T> void publish(Sink sink, Format<? super T> format, Class<T> type, List<T> records)
@@ -367,7 +387,7 @@ class PostgresSinkTest {
     try (Sink sink = sink("t");
         Sink lenient = sink("t", "refused", "set-aside")) {
       limits =
-          new LimitCheck("out", rows, LimitCheck.toStore(sink.limits(StagedRows.schemaOf(rows))));
+          new LimitCheck("out", rows, it -> it, LimitCheck.toStore(sink.limits(StagedRows.schemaOf(rows))));
       assertThat(lenient.limits(StagedRows.schemaOf(rows))).isEmpty();
     }
     Set<Boolean> verdicts = new HashSet<>();
