@@ -112,7 +112,7 @@ public final class SchemaRegistry {
           contextOf(
               lines,
               encoding instanceof Encoding.RegistryAvro ? "AVRO" : "PROTOBUF",
-              scopeOf(encoding.subject())));
+              encoding.subject()));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -129,7 +129,7 @@ public final class SchemaRegistry {
     return scopeOf(subject).isEmpty() ? scope + subject : subject;
   }
 
-  private byte[] contextOf(Bytes lines, String sort, String scope) throws IOException {
+  private byte[] contextOf(Bytes lines, String sort, String subject) throws IOException {
     Set<SchemaId> ids = new LinkedHashSet<>();
     var reader = new MessageLines.Reader();
     for (var in = new ByteReader().reset(lines.array(), lines.from(), lines.to());
@@ -141,7 +141,7 @@ public final class SchemaRegistry {
     }
     var context = new StringBuilder();
     for (SchemaId id : ids) {
-      String schema = schemas.containsKey(id) ? schemas.get(id) : fetch(id, sort, scope);
+      String schema = schemas.containsKey(id) ? schemas.get(id) : fetch(id, sort, subject);
       if (schema != null) {
         schemas.put(id, schema);
         context.append(id).append(' ').append(schema).append('\n');
@@ -160,14 +160,14 @@ public final class SchemaRegistry {
   }
 
   /** Null only if the registry says that the id is no such schema's. Trouble is never taken so. */
-  private @Nullable String fetch(SchemaId id, String sort, String scope) throws IOException {
+  private @Nullable String fetch(SchemaId id, String sort, String subject) throws IOException {
     // A registry from before GUIDs has no such path.
     JsonNode reply =
         id.guid() == null
             ? call(
                 "/schemas/ids/"
                     + id
-                    + (scope.isEmpty() ? "" : "?subject=" + URLEncoder.encode(scope, UTF_8)),
+                    + "?subject=" + URLEncoder.encode(subject, UTF_8),
                 null,
                 NEVER)
             : call("/schemas/guids/" + id, null, Set.of(NOT_FOUND));
@@ -178,7 +178,8 @@ public final class SchemaRegistry {
       return ProtobufNames.contextOf(reply.path("schema").asText());
     }
     try {
-      return parse(reply, scope, AvroDecoder.lenientParser(), new HashSet<>()).toString();
+ String scope = scopeOf(within(scopeOf(subject), reply.path("subject").asText()));
+ return parse(reply, scope, AvroDecoder.lenientParser(), new HashSet<>()).toString();
     } catch (AvroRuntimeException e) {
       return AvroDecoder.NOT_VALID + String.valueOf(e.getMessage()).replaceAll("\\R", " ");
     }
@@ -218,7 +219,7 @@ public final class SchemaRegistry {
     if (schema.equals(other)) {
       return register(subject, schema);
     }
-    JsonNode id = call(subject(subject), Json.bytes(Map.of("schema", other)), REFUSED).path("id");
+    JsonNode id = lookUp(subject, Map.of("schema", other)).path("id");
     try {
       return id.isInt() ? id.asInt() : register(subject, schema);
     } catch (Incompatible _) {
@@ -238,7 +239,7 @@ public final class SchemaRegistry {
       Map<String, Object> schema = request(file, versions);
       String name = within(scopeOf(subject), file.name());
       register(name, schema);
-      JsonNode version = call(subject(name), Json.bytes(schema), REFUSED).path("version");
+      JsonNode version = lookUp(name, schema).path("version");
       if (!version.isInt()) {
         throw new IOException(address + " gave no version for the schema of " + file.name());
       }
@@ -260,7 +261,7 @@ public final class SchemaRegistry {
 
   /** It asks first whether the schema is there, which takes no right to write. */
   private int register(String subject, Map<String, Object> schema) throws IOException {
-    JsonNode id = call(subject(subject), Json.bytes(schema), REFUSED).path("id");
+    JsonNode id = lookUp(subject, schema).path("id");
     if (!id.isInt()) {
       id = call(versions(subject), Json.bytes(schema), NEVER).path("id");
     }
@@ -268,6 +269,15 @@ public final class SchemaRegistry {
       throw new IOException(address + " gave no id for the schema of " + subject);
     }
     return id.asInt();
+  }
+
+  /** A registry goes on to other contexts, whose ids mean something else in the subject's own. */
+  private JsonNode lookUp(String subject, Map<String, Object> schema) throws IOException {
+    JsonNode reply = call(subject(subject), Json.bytes(schema), REFUSED);
+    String found = scopeOf(reply.path("subject").asText());
+    return scopeOf(subject).isEmpty() && !found.isEmpty() && !address.contains("/contexts/")
+        ? Json.MAPPER.missingNode()
+        : reply;
   }
 
   private static String subject(String name) {

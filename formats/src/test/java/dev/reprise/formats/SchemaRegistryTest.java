@@ -63,7 +63,7 @@ class SchemaRegistryTest {
     return read(pages, "orders-value");
   }
 
-  private static Order read(Map<String, Object> pages, String subject) throws IOException {
+  private static HttpServer serve(Map<String, Object> pages) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
@@ -72,9 +72,13 @@ class SchemaRegistryTest {
           byte[] reply = Json.bytes(page == null ? Map.of("error_code", 40402) : page);
           exchange.sendResponseHeaders(page == null ? 404 : 200, reply.length);
           exchange.getResponseBody().write(reply);
-          exchange.close();
-        });
+          exchange.close(); });
     server.start();
+    return server;
+  }
+
+  private static Order read(Map<String, Object> pages, String subject) throws IOException {
+    HttpServer server = serve(pages);
     try {
       String url = "http://127.0.0.1:" + server.getAddress().getPort();
       byte[] message = {0, 0, 0, 0, 7, 2, 'a', 0, 2, 'b', 0};
@@ -100,7 +104,7 @@ class SchemaRegistryTest {
         "/subjects/Customer/versions/1",
         schema("Customer", "{'name':'home','type':'Address'}", to("Address", 1)));
     pages.put(
-        "/schemas/ids/7",
+        "/schemas/ids/7?subject=orders-value",
         schema(
             "Order",
             "{'name':'to','type':'Address'},{'name':'by','type':'Customer'}",
@@ -120,7 +124,7 @@ class SchemaRegistryTest {
   @Test
   void aSchemaThatIsNotValidFailsItsRecordAlone() {
     assertThatThrownBy(
-            () -> read(Map.of("/schemas/ids/7", schema("Order", "{'name':'to','type':'Missing'}"))))
+            () -> read(Map.of("/schemas/ids/7?subject=orders-value", schema("Order", "{'name':'to','type':'Missing'}"))))
         .isInstanceOf(BadLine.class)
         .hasMessageContainingAll("its schema is not valid", "Missing");
   }
@@ -144,8 +148,8 @@ class SchemaRegistryTest {
   void idsAndReferencesAreThoseOfTheSubjectsContext() throws IOException {
     Map<String, Object> pages =
         Map.of(
-            "/schemas/ids/7", schema("Other", ""),
-            "/schemas/ids/7?subject=%3A.staging%3A",
+            "/schemas/ids/7?subject=orders-value", schema("Other", ""),
+            "/schemas/ids/7?subject=%3A.staging%3Aorders-value",
                 schema(
                     "Order",
                     "{'name':'to','type':'Address'},{'name':'by','type':'Address'}",
@@ -153,5 +157,19 @@ class SchemaRegistryTest {
             "/subjects/%3A.staging%3AAddress/versions/1",
                 schema("Address", "{'name':'city','type':'string'},{'name':'zip','type':'int'}"));
     assertThat(read(pages, ":.staging:orders-value")).isEqualTo(new Order(new Address("a")));
+  }
+
+  @Test
+  void anOutputTakesNoIdFromAnotherContext() throws IOException {
+    var staged = Map.of("subject", ":.staging:s", "id", 1);
+    HttpServer server =
+        serve(Map.of("/subjects/s", staged, "/contexts/.staging/subjects/s", staged, "/subjects/s/versions", Map.of("id", 2)));
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort();
+      assertThat(new SchemaRegistry(url).register("s", "\"int\"", "\"long\"")).isEqualTo(2);
+      assertThat(new SchemaRegistry(url + "/contexts/.staging").register("s", "\"int\"")).isEqualTo(1);
+    } finally {
+      server.stop(0);
+    }
   }
 }
