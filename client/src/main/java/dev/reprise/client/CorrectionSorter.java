@@ -25,7 +25,7 @@ final class CorrectionSorter {
   }
 
   interface Taker {
-    /** {@code id} is that of the published line which it corrects, or else its own. */
+    /** {@code id} is that of the published line which it corrects, of the event that it comes from, or else its own. */
     void take(String output, String id, Message message) throws IOException;
   }
 
@@ -73,7 +73,7 @@ final class CorrectionSorter {
     } else if (isLast && (meaning == KeyMeaning.REPLACE || isNew(correction))) {
       count.keys().merge(output, 1L, Long::sum);
       String own = correction.path("id").asText().replaceFirst("c$", "");
-      taker.take(output, correction.path("replaces").asText(own), message(correction));
+      taker.take(output, correction.path("replaces").asText(correction.path("event").asText(own)), message(correction));
     } else if (isLast && !correction.has("unchanged")) {
       throw LastValues.refusal(
           output,

@@ -1,5 +1,6 @@
 package dev.reprise.cli.incident;
 
+import dev.reprise.replay.EventId;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.NearStoreOption;
@@ -108,7 +109,8 @@ public final class TraceCommand extends PipelineCommand {
             new Selection.Chain(start, epochs, Selection.Chain.Width.LINE), new ProgressNotes());
     if (!lineage.id().equals(start.strip())) {
       Terminal.note(
-          "A repair wrote %s to correct %s, which came about like this."
+          (EventId.parse(lineage.id()) == null ? "A repair wrote %s to correct %s, which came about like this."
+ : "A repair wrote %s, which its fix made of the event %s. This is how production handled that event.")
               .formatted(start, lineage.id()));
     }
     Terminal.print(format.of(lineage));

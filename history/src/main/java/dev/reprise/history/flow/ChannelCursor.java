@@ -290,7 +290,7 @@ final class ChannelCursor {
       }
       case Sent sent -> {
         int count = open(sent);
-        feed.adding(cut(sent, count, feed), count);
+        feed.adding(cut(sent, count, feed), count, sent.cause());
         closeIf(true);
       }
     }
@@ -326,14 +326,14 @@ final class ChannelCursor {
       same = ahead.next().equals(old) ? i : same;
     }
     if (same > 0) {
-      feed.adding(cut(sent, same, feed), same);
+      feed.adding(cut(sent, same, feed), same, sent.cause());
     }
     if (same >= 0 || left >= leftToReplace) {
       feed.replacing(cut(sent, 1, feed), 1, event);
     }
     if (--leftToReplace == 0 && left > 0) {
       int rest = left;
-      feed.adding(cut(sent, rest, feed), rest);
+      feed.adding(cut(sent, rest, feed), rest, sent.cause());
     }
     closeIf(leftToReplace == 0);
   }

@@ -1,5 +1,6 @@
 package dev.reprise.history.flow;
 
+import dev.reprise.history.lines.RecordedCauses;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
@@ -62,7 +63,8 @@ final class Departures implements Closeable {
     int even;
   }
 
-  private final Traffic.Holder holder;
+  private final Plan.@Nullable Task recordedTask;
+ private final Traffic.Holder holder;
   private final List<Departure> all = new ArrayList<>();
   private final Departure[] byRecordedRoute;
   private final List<Departure> touched = new ArrayList<>();
@@ -90,7 +92,8 @@ final class Departures implements Closeable {
   Departures(EpochRun epoch, Plan.@Nullable Task was, Plan.@Nullable Task is) {
     Wiring wiring = epoch.wiring();
     Traffic traffic = epoch.traffic();
-    this.holder = traffic.new Holder();
+    this.recordedTask = was;
+ this.holder = traffic.new Holder();
     List<Plan.Route> old = was == null ? List.of() : wiring.was.routes(was);
     this.byRecordedRoute = new Departure[old.size()];
     this.counts = new long[old.size()];
@@ -162,7 +165,11 @@ final class Departures implements Closeable {
     if (!sameRoutes
         || played.events() != step.events()
         || !step.result().trace().agreesWith(played.result().trace())) {
-      add(played, index -> index < step.events() ? step.number(index) : -1);
+      if (played.events() == step.events()) {
+        add(played, step::number);
+      } else {
+        addEach(played, index -> index < step.events() ? step.number(index) : -1, _ -> RecordedCauses.UNKNOWN);
+      }
       passUpTo(Long.MAX_VALUE);
       return;
     }
@@ -173,7 +180,7 @@ final class Departures implements Closeable {
     for (LogEntry.Output output : played.outputs()) {
       Departure way = all.get(output.route());
       int count = (int) counts[output.route()];
-      send(way, count, way.was, count, output.records());
+      send(way, count, way.was, count, output.records(), RecordedCauses.UNKNOWN);
     }
   }
 
@@ -183,6 +190,18 @@ final class Departures implements Closeable {
    * @param numbers gives production's number for each, in rising order, or a negative one
    */
   void add(Step played, IntToLongFunction numbers) throws IOException {
+    add(played, numbers, _ -> RecordedCauses.UNKNOWN);
+  }
+
+  /** {@code causes} says where each event came from that production did not have. */
+  void add(Step played, IntToLongFunction numbers, IntToLongFunction causes) throws IOException {
+    addEach(played, numbers, index -> {
+      long number = numbers.applyAsLong(index);
+      return number < 0 || recordedTask == null ? causes.applyAsLong(index) : RecordedCauses.of(recordedTask, number);
+    });
+  }
+
+  private void addEach(Step played, IntToLongFunction numbers, IntToLongFunction causes) throws IOException {
     played.outputs().forEach(it -> all.get(it.route()).is = it.records());
     noteTurns(played, false);
     Trace.Cursor own = played.result().trace().cursor();
@@ -196,7 +215,7 @@ final class Departures implements Closeable {
         countRecorded();
       }
       differed |= number < 0 || trace.fingerprint().differsFrom(own.fingerprint());
-      endEvent();
+ endEvent(causes.applyAsLong(index));
     }
     for (LogEntry.Output output : played.outputs()) {
       sendEven(all.get(output.route()));
@@ -208,7 +227,7 @@ final class Departures implements Closeable {
     while (passed < step.events() && step.number(passed) < number) {
       differed = true;
       countRecorded();
-      endEvent();
+      endEvent(RecordedCauses.UNKNOWN);
     }
   }
 
@@ -226,14 +245,14 @@ final class Departures implements Closeable {
     return way;
   }
 
-  private void endEvent() throws IOException {
+  private void endEvent(long cause) throws IOException {
     for (int i = 0; i < touched.size(); i++) {
       Departure way = touched.get(i);
-      if (way.wasCount == way.isCount || !way.recorded) {
+      if (way.wasCount == way.isCount || (!way.recorded && way.lines == null)) {
         way.even += way.isCount;
       } else {
         sendEven(way);
-        send(way, way.wasCount, way.isCount);
+        send(way, way.wasCount, way.isCount, cause);
       }
       way.wasCount = 0;
       way.isCount = 0;
@@ -243,18 +262,18 @@ final class Departures implements Closeable {
 
   private void sendEven(Departure way) throws IOException {
     if (way.even > 0) {
-      send(way, way.recorded ? way.even : 0, way.even);
+      send(way, way.recorded ? way.even : 0, way.even, RecordedCauses.UNKNOWN);
       way.even = 0;
     }
   }
 
-  private void send(Departure way, int replaced, int count) throws IOException {
+  private void send(Departure way, int replaced, int count, long cause) throws IOException {
     boolean lines = way.lines != null;
     Bytes was = lines ? first(way.was, replaced, true) : Bytes.EMPTY;
     Bytes is = first(way.is, count, lines);
     way.was = lines ? new Bytes(way.was.array(), was.to(), way.was.to()) : way.was;
     way.is = new Bytes(way.is.array(), is.to(), way.is.to());
-    send(way, replaced, was, count, is);
+    send(way, replaced, was, count, is, cause);
   }
 
   private static Bytes first(Bytes items, int count, boolean lines) {
@@ -263,12 +282,12 @@ final class Departures implements Closeable {
     return new Bytes(items.array(), items.from(), cursor.position());
   }
 
-  private void send(Departure way, int replaced, Bytes was, int count, Bytes is)
+  private void send(Departure way, int replaced, Bytes was, int count, Bytes is, long cause)
       throws IOException {
     if (way.lines != null) {
-      way.lines.compare(was, replaced, is, count);
+      way.lines.compare(was, replaced, is, count, cause);
     } else if (way.channel != null) {
-      way.channel.add(new Sent(replaced, count, is, takeStamps(way, count), clock), holder);
+      way.channel.add(new Sent(replaced, count, is, takeStamps(way, count), clock, cause), holder);
       way.hasSent |= count > 0;
     }
   }

@@ -1,5 +1,6 @@
 package dev.reprise.history.flow;
 
+import dev.reprise.history.lines.RecordedCauses;
 import dev.reprise.history.lines.ChangedLines;
 import dev.reprise.history.lines.LineChanges;
 import dev.reprise.replay.stored.Capture;
@@ -75,7 +76,8 @@ record EpochRun(
             task.index(),
             output,
             ids(task, recordedRoute),
-            ids(task, route) + "c");
+            ids(task, route) + "c",
+ new RecordedCauses(wiring.was, capture.epoch().attempt(), number()));
     changed.add(lines);
     return lines;
   }

@@ -1,5 +1,6 @@
 package dev.reprise.history.flow;
 
+import dev.reprise.history.lines.RecordedCauses;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
@@ -14,7 +15,8 @@ final class Feed {
   private final ByteWriter joined = new ByteWriter();
   private Bytes records = Bytes.EMPTY;
   private long[] numbers = new long[256];
-  private int count;
+  private long[] causes = new long[0];
+ private int count;
 
   /** How many of the records have been played. */
   int played;
@@ -56,8 +58,12 @@ final class Feed {
   }
 
   /** Appends records that production did not have. They get negative numbers. */
-  void adding(Bytes some, int howMany) {
+  void adding(Bytes some, int howMany, long cause) {
     append(some, howMany, -1 - added, -1);
+    if (causes.length < count) {
+      causes = Arrays.copyOf(causes, numbers.length);
+    }
+    Arrays.fill(causes, count - howMany, count, cause);
     added += howMany;
   }
 
@@ -103,6 +109,11 @@ final class Feed {
 
   long number(int index) {
     return numbers[index];
+  }
+
+  /** The upstream event that a record came from, if production did not have that record. */
+  long cause(int index) {
+    return numbers[index] < 0 ? causes[index] : RecordedCauses.UNKNOWN;
   }
 
   /** Whether the records are just these events of production's. */

@@ -31,7 +31,8 @@ final class Passages {
     private static final int STAMP = 1;
     private static final int WAS = 2;
     private static final int IS = 3;
-    private static final int IDLENESS = 4;
+    private static final int CAUSE = 4;
+ private static final int IDLENESS = 5;
 
     private final Queue<Supplier<Bytes>> chunks = new ArrayDeque<>(1);
     private final long[] written = new long[IDLENESS + 1];
@@ -53,8 +54,8 @@ final class Passages {
           to.write(it.records().array(), it.records().from(), it.records().length());
           to.writeVarint(it.stamps().length);
           for (long stamp : it.stamps()) {
-            write(to, STAMP, stamp);
-          }
+            write(to, STAMP, stamp); }
+ write(to, CAUSE, it.cause());
         }
         case Signal it -> {
           to.writeByte(it.own() ? OWN_SIGNAL : SIGNAL);
@@ -106,7 +107,7 @@ final class Passages {
       var records = new Bytes(in.array(), in.skip(in.readVarint()), in.position());
       long[] stamps = new long[(int) in.readVarint()];
       Arrays.setAll(stamps, _ -> read(STAMP));
-      return new Sent(replaced, count, records, stamps, clock);
+      return new Sent(replaced, count, records, stamps, clock, read(CAUSE));
     }
 
     void remove() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * hashes = for each change: sides: u8 | for each side, its key's hash or else its line's: 128 bits
- * texts  = for each change: number: i64 | for each side: length: i32 | line
+ * texts  = for each change: number: i64 | cause: i64 | for each side: length: i32 | line
  * </pre>
  */
 public final class ChangedLines implements Closeable {
@@ -51,7 +51,11 @@ public final class ChangedLines implements Closeable {
   }
 
   /** {@code text} lacks its line feed, and is null if it was not kept. */
-  record Line(String id, @Nullable Bytes text) {}
+  record Line(String id, @Nullable Bytes text, long cause) {
+    Line(String id, @Nullable Bytes text) {
+      this(id, text, RecordedCauses.UNKNOWN);
+    }
+  }
 
   final String operator;
   final int task;
@@ -97,7 +101,7 @@ public final class ChangedLines implements Closeable {
   }
 
   /** Takes production's next lines, and those that stand in their place. */
-  public void compare(Bytes was, int wasCount, Bytes is, int isCount) throws IOException {
+  public void compare(Bytes was, int wasCount, Bytes is, int isCount, long cause) throws IOException {
     if (!was.equals(is) || hasMessages(was)) {
       List<Bytes> before = SourceLines.split(was);
       List<Bytes> after = SourceLines.split(is);
@@ -113,7 +117,7 @@ public final class ChangedLines implements Closeable {
         if (old != null && old.equals(now)) {
           addUnchanged(passed + i, written + i, old);
         } else {
-          add(passed + i, written + i, old, now);
+          add(passed + i, written + i, old, now, cause);
         }
       }
       for (int i = 0; wasEnd + i < wasCount; i++) {
@@ -140,7 +144,7 @@ public final class ChangedLines implements Closeable {
     return line == null ? null : OutputKey.of(ids.space(), line);
   }
 
-  private void add(long number, long ownNumber, @Nullable Bytes was, @Nullable Bytes is)
+  private void add(long number, long ownNumber, @Nullable Bytes was, @Nullable Bytes is, long cause)
       throws IOException {
     int change = changes++;
     withdrawn += was == null ? 0 : 1;
@@ -150,6 +154,7 @@ public final class ChangedLines implements Closeable {
     hashes.out().writeByte(sides(was, is) | (sides(wasKey, isKey) << KEYED));
     if (hasText(change)) {
       texts.out().writeLong(number);
+ texts.out().writeLong(cause);
     }
     for (int side = WAS; side <= IS; side++) {
       Bytes line = side == WAS ? was : is;
@@ -223,9 +228,10 @@ public final class ChangedLines implements Closeable {
         sidesIn.skipNBytes(2L * Long.BYTES * Integer.bitCount(sides & (WAS | IS)));
         boolean withText = hasText(change);
         long number = withText ? in.readLong() : 0;
+ long cause = withText ? in.readLong() : 0;
         Line was =
-            (sides & WAS) == 0 ? null : withText ? read(ids.published() + number, in) : unknown;
-        Line is = (sides & IS) == 0 ? null : withText ? read(ids.added() + change, in) : unknown;
+            (sides & WAS) == 0 ? null : withText ? read(ids.published() + number, cause, in) : unknown;
+        Line is = (sides & IS) == 0 ? null : withText ? read(ids.added() + change, cause, in) : unknown;
         was = keptAfterAll.get(change) ? null : was;
         is = publishedAfterAll.get(change) ? null : is;
         if (was != null || is != null) {
@@ -235,8 +241,8 @@ public final class ChangedLines implements Closeable {
     }
   }
 
-  private static Line read(String id, DataInputStream in) throws IOException {
-    return new Line(id, Bytes.of(in.readNBytes(in.readInt())));
+  private static Line read(String id, long cause, DataInputStream in) throws IOException {
+    return new Line(id, Bytes.of(in.readNBytes(in.readInt())), cause);
   }
 
   /** Ends the epoch. */

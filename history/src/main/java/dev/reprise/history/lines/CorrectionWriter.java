@@ -1,5 +1,6 @@
 package dev.reprise.history.lines;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -61,28 +62,29 @@ final class CorrectionWriter implements Closeable {
   }
 
   void withdraw(String output, ChangedLines.Line line, @Nullable Mark mark) throws IOException {
-    write("withdraw", output, line, null, mark);
+    write("withdraw", output, line, Map.of(), mark);
   }
 
   void add(
       String output, ChangedLines.Line line, @Nullable String replaces, @Nullable Mark... marks)
       throws IOException {
-    write("add", output, line, replaces, marks);
+    write("add", output, line, replaces == null ? Map.of() : Map.of("replaces", replaces), marks);
+  }
+
+  /** Adds a line that replaces none, with the event of production's that it comes from. */
+  void addFrom(String event, String output, ChangedLines.Line line, @Nullable Mark mark) throws IOException {
+    write("add", output, line, Map.of("event", event), mark);
   }
 
   private void write(
-      String action,
-      String output,
-      ChangedLines.Line line,
-      @Nullable String replaces,
+      String action, String output, ChangedLines.Line line, Map<String, String> otherIds,
       @Nullable Mark... marks)
       throws IOException {
     json.writeStartObject();
     json.writeStringField("action", action);
     json.writeStringField("output", output);
     json.writeStringField("id", line.id());
-    if (replaces != null) {
-      json.writeStringField("replaces", replaces);
+    for (var id : otherIds.entrySet()) { json.writeStringField(id.getKey(), id.getValue());
     }
     for (Mark mark : marks) {
       if (mark != null) {

@@ -137,7 +137,7 @@ final class EarlierLines {
     /** Lines that an output has left behind are corrected under the name that has their place. */
     Route(String output, String table, String published) {
       String name = tables.of(output).equals(table) ? output : table;
-      this.ids = new RouteIds(name, spaces.of(name), published, "");
+      this.ids = new RouteIds(name, spaces.of(name), published, "", null);
     }
 
     boolean passOne(Listener listener) throws IOException {

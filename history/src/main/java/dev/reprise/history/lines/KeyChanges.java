@@ -143,6 +143,7 @@ final class KeyChanges implements Closeable {
     row.route = route;
     row.number = number;
     row.change = change;
+ row.cause = RecordedCauses.UNKNOWN;
     table.put(row, text);
   }
 
@@ -222,6 +223,7 @@ final class KeyChanges implements Closeable {
       Row row = rowOf(route, is);
       if (row != null && !row.unknown && is.id().equals(idOfLast(row))) {
         row.replaces = was != null;
+ row.cause = is.cause();
         table.put(row);
       } else {
         out.add(
@@ -281,7 +283,10 @@ final class KeyChanges implements Closeable {
     Bytes text = table.text(row);
     CorrectionWriter.Mark respelt =
         spellings.areSeveral(route.space(), text) ? CorrectionWriter.Mark.RESPELT : null;
-    if (row.hasValue && row.change != KeyedLines.UNCHANGED) {
+    if (row.hasValue && !row.replaces && row.cause != RecordedCauses.UNKNOWN) {
+      String event = requireNonNull(route.causes()).idOf(row.cause);
+      out.addFrom(event, route.output(), new Line(idOfLast(row), text), respelt);
+    } else if (row.hasValue && row.change != KeyedLines.UNCHANGED) {
       out.add(
           route.output(), new Line(idOfLast(row), text), row.replaces ? published : null, respelt);
     } else if (row.hasValue) {

@@ -312,6 +312,24 @@ class RepairsIT {
     assertThat(said).contains("to correct " + wrong);
   }
 
+  @ParameterizedTest
+  @CsvSource({"copied, n, ''", "summed, SUM(n), GROUP BY id"})
+  void anAddedRowIsTracedToTheEventThatProductionDropped(String table, String value, String grouping) throws Exception {
+    server.sql("CREATE TABLE " + table + " (id text PRIMARY KEY, n bigint, reprise_id text)");
+    String script =
+        table(table, table, "n")
+            + "INSERT INTO %s SELECT id, %s FROM events WHERE n > %%d %s;".formatted(table, value, grouping);
+    String idOf = "SELECT reprise_id FROM " + table + " WHERE n = ";
+    submit(table, script.formatted(5), "a", 8, "overlooked", 1, "b", 7);
+    Rig.eventually(() -> !server.sql(idOf + 7).isEmpty());
+
+    assertThat(repair(script.formatted(0))).as(said).isZero();
+    Rig.eventually(() -> !server.sql(idOf + 1).isEmpty());
+
+    assertThat(run("trace", name, server.sql(idOf + 1).getFirst())).as(said).isZero();
+    assertThat(said).contains("made of the event events.", "overlooked");
+  }
+
   @Test
   void whatOnlyTheTableKnowsOfAKeyIsNotGuessed() throws Exception {
     server.sql(
