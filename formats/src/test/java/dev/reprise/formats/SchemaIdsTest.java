@@ -55,7 +55,7 @@ class SchemaIdsTest {
         "/",
         exchange -> {
           String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-          requests.add(exchange.getRequestURI() + body);
+          requests.add(exchange.getRequestURI().getPath() + body);
           int status = Objects.requireNonNullElse(statuses.poll(), 200);
           byte[] reply = Json.bytes(status == 200 ? Map.of("id", 7, "schema", SCHEMA) : Map.of());
           exchange.sendResponseHeaders(status, reply.length);
