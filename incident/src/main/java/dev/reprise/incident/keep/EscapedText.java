@@ -22,6 +22,9 @@ final class EscapedText {
   private static final List<Pattern> URLS =
       List.of(Pattern.compile(PERCENT), Pattern.compile(PERCENT + "|\\+"));
 
+  /** Each may double the readings. */
+  private static final int URL_LAYERS = 4;
+
   private EscapedText() {}
 
   /** All that a text may say, with the text itself. */
@@ -47,12 +50,14 @@ final class EscapedText {
    * left its character alone.
    */
   static String edit(String text, UnaryOperator<String> edit) {
-    return throughJson(
-        text,
-        layer -> {
+    return edit(text, URL_LAYERS, edit);
+  }
+
+  private static String edit(String text, int urlLayers, UnaryOperator<String> edit) {
+    return throughJson( text, layer -> {
           String edited = edit.apply(layer);
-          for (Pattern url : URLS) {
-            edited = behind(url, edited, it -> throughJson(it, edit));
+          for (Pattern url : urlLayers == 0 ? List.<Pattern>of() : URLS) {
+            edited = behind(url, edited, it -> edit(it, urlLayers - 1, edit));
           }
           return edited;
         });

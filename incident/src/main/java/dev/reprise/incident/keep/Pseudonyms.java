@@ -42,7 +42,12 @@ final class Pseudonyms {
   private static final Pattern DIGITS = Pattern.compile("\\d{" + TELLING_LENGTH + ",}");
 
   /** A shorter number in a text is more likely a count or an amount than an account or a phone. */
-  private static final Pattern LONG_NUMBER = Pattern.compile("\\d{7,}");
+  private static final int LONG_DIGITS = 7;
+
+  private static final Pattern LONG_NUMBER = Pattern.compile("\\d{" + LONG_DIGITS + ",}");
+
+  /** As many as a decimal of SQL has. A longer number is found only where it stands alone. */
+  private static final int MOST_INNER_DIGITS = 38;
 
   private static final int TRIES = 1000;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -218,7 +223,7 @@ final class Pseudonyms {
                     .anyMatch(it ->
                         Trees.sameName(name, it)
                             || Trees.sameName(name, it.substring(it.lastIndexOf('.') + 1)));
-        object.set(isNoted(name) ? standIn(name) : name, replace(field.getValue(), isNamed));
+        object.set(isNoted(name) ? standIn(name) : EscapedText.edit(name, this::replaceLongNumbers), replace(field.getValue(), isNamed));
       }
       return object;
     }
@@ -234,7 +239,7 @@ final class Pseudonyms {
     return isNoted(text)
         ? standIn(text)
         : EscapedText.edit(
-            EscapedText.edit(text, this::replaceTexts), it -> replaceDigits(it, LONG_NUMBER));
+            EscapedText.edit(text, this::replaceTexts), this::replaceLongNumbers);
   }
 
   private String replaceTexts(String text) {
@@ -251,18 +256,28 @@ final class Pseudonyms {
 
   /** For a message's key or header, which may hold a number under no name or any. */
   String replaceNumbers(String text) {
-    return numbers.contains(text) ? standIn(text) : replaceDigits(text, DIGITS);
+    return numbers.contains(text) ? standIn(text) : DIGITS.matcher(text).replaceAll(it -> numbers.contains(it.group()) ? standIn(it.group()) : it.group());
   }
 
-  private String replaceDigits(String text, Pattern runs) {
-    return runs.matcher(text)
-        .replaceAll(it -> numbers.contains(it.group()) ? standIn(it.group()) : it.group());
+  private String replaceLongNumbers(String text) {
+    return LONG_NUMBER.matcher(text).replaceAll(it -> replaceWithinDigits(it.group()));
+  }
+
+  /** A number may be padded, or follow a country's code. The longest goes first. */
+  private String replaceWithinDigits(String run) {
+    for (int length = run.length(); length >= LONG_DIGITS; length = Math.min(length - 1, MOST_INNER_DIGITS)) {
+      for (int at = 0; at + length <= run.length(); at++) {
+        String part = run.substring(at, at + length);
+        if (numbers.contains(part)) {
+          return replaceWithinDigits(run.substring(0, at)) + standIn(part) + replaceWithinDigits(run.substring(at + length));
+        }
+      }
+    }
+    return run;
   }
 
   boolean hasANumberIn(String text) {
-    return EscapedText.readings(text).stream()
-        .flatMap(it -> LONG_NUMBER.matcher(it).results())
-        .anyMatch(it -> numbers.contains(it.group()));
+    return !EscapedText.edit(text, this::replaceLongNumbers).equals(text);
   }
 
   private boolean holdsAText(String text) {

@@ -48,6 +48,20 @@ class PseudonymsTest {
   }
 
   @Test
+  void aValueIsFoundInNestedUrlsAmongDigitsAndWithinKeys() {
+    var pseudonyms = new Pseudonyms(List.of("phone", "mail"));
+    pseudonyms.note(Trees.of("{\"phone\":7700900123,\"mail\":\"ann@example.com\"}"));
+    String phone = pseudonyms.replace("7700900123");
+
+    assertThat(pseudonyms.replace("?next=%3Fto%3Dann%2540example.com"))
+        .isEqualTo("?next=%3Fto%3D" + pseudonyms.replace("ann@example.com").replace("@", "%2540"));
+    assertThat(pseudonyms.replace("07700900123 or +447700900123"))
+        .isEqualTo("0" + phone + " or +44" + phone);
+    assertThat(pseudonyms.replace(Trees.of("{\"tel:7700900123\":1}")))
+        .isEqualTo(Trees.of("{\"tel:" + phone + "\":1}"));
+  }
+
+  @Test
   void copiesWithinTextsAreReplacedThoughTheyAreEscaped() {
     var pseudonyms = new Pseudonyms(List.of("card", "name"));
     pseudonyms.note(Trees.of("{\"card\":4539148803436467,\"name\":\"José Villanueva\"}"));
