@@ -5,7 +5,6 @@ import dev.reprise.connect.InputOrder;
 import dev.reprise.connect.source.FileRange;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
-
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
@@ -670,8 +669,11 @@ public final class ClusterClient implements AutoCloseable {
                       output.getValue(),
                       plan.rowsOf(output.getKey()),
                       false,
-                      null, overview().level()).ask(this);
- if (own.limits() != null) { limits.put(output.getKey(), own.limits());
+                      null,
+                      overview().level())
+                  .ask(this);
+          if (own.limits() != null) {
+            limits.put(output.getKey(), own.limits());
           }
           tenancies.put(output.getKey(), own.tenancy());
         }

@@ -25,7 +25,10 @@ final class CorrectionSorter {
   }
 
   interface Taker {
-    /** {@code id} is that of the published line which it corrects, of the event that it comes from, or else its own. */
+    /**
+     * {@code id} is that of the published line which it corrects, of the event that it comes from,
+     * or else its own.
+     */
     void take(String output, String id, Message message) throws IOException;
   }
 
@@ -33,10 +36,11 @@ final class CorrectionSorter {
   private final Taker taker;
   private final MergedKeys merged;
   private final LastValues.Count count =
-      new LastValues.Count(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+      new LastValues.Count(
+          new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
 
   private CorrectionSorter(Path folder, Places places, Taker taker) {
- this.merged = new MergedKeys(folder, places);
+    this.merged = new MergedKeys(folder, places);
     this.places = places;
     this.taker = taker;
   }
@@ -69,11 +73,17 @@ final class CorrectionSorter {
         || (undoesARow(correction) && places.hasOtherWriters(output))) {
       count.unknown().merge(output, 1L, Long::sum);
     } else if (isLast && merged.of(output).contains(correction.path("key").asText())) {
-      count.merged().computeIfAbsent(output, _ -> new ArrayList<>()).add(correction.path("key").asText());
+      count
+          .merged()
+          .computeIfAbsent(output, _ -> new ArrayList<>())
+          .add(correction.path("key").asText());
     } else if (isLast && (meaning == KeyMeaning.REPLACE || isNew(correction))) {
       count.keys().merge(output, 1L, Long::sum);
       String own = correction.path("id").asText().replaceFirst("c$", "");
-      taker.take(output, correction.path("replaces").asText(correction.path("event").asText(own)), message(correction));
+      taker.take(
+          output,
+          correction.path("replaces").asText(correction.path("event").asText(own)),
+          message(correction));
     } else if (isLast && !correction.has("unchanged")) {
       throw LastValues.refusal(
           output,

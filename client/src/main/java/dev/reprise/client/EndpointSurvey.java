@@ -25,7 +25,8 @@ public record EndpointSurvey(
     String url,
     @Nullable OutputRows rows,
     boolean awaited,
-    @Nullable OfRepair repair, int level) {
+    @Nullable OfRepair repair,
+    int level) {
   /**
    * What a repair asks of an output, in place of the usual checks.
    *
@@ -33,14 +34,16 @@ public record EndpointSurvey(
    * @param epoch the repair's, once it has one, or else 0
    * @param keys those whose hashes it needs, as they are staged
    */
-  public record OfRepair(String publisher, boolean ofWriters, long epoch, @Nullable List<String> keys) {}
+  public record OfRepair(
+      String publisher, boolean ofWriters, long epoch, @Nullable List<String> keys) {}
 
   /** As the methods of {@code Sink} say. A node of release 0.5.0 says nothing. */
   public record ForRepair(
       boolean keysReplace,
       boolean mergesSpellings,
       boolean hasOtherWriters,
-      @Nullable Long rowsSetAside, @Nullable List<@Nullable Long> keyHashes) {}
+      @Nullable Long rowsSetAside,
+      @Nullable List<@Nullable Long> keyHashes) {}
 
   /** No other kind of query starts with it. */
   private static final byte MARK = '?';

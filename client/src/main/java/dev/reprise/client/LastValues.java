@@ -61,7 +61,8 @@ public final class LastValues {
       Map<String, Long> keys,
       Map<String, Long> left,
       Map<String, Long> unknown,
-      Map<String, Long> leftIfEvents, Map<String, List<String>> merged) {}
+      Map<String, Long> leftIfEvents,
+      Map<String, List<String>> merged) {}
 
   LastValues(Store store, RepairedState repair, long epoch, Path folder, Plan surveyed) {
     this.epoch = epoch;
@@ -165,7 +166,11 @@ public final class LastValues {
       this.port = port;
       trial = OutgoingValues.trial(port);
       String stored = surveyed.limitsOf(port.target());
-      limits = stored == null ? null : new LimitCheck(port.target(), port.rows(), OutgoingValues.unregistered(port.encoding()), stored);
+      limits =
+          stored == null
+              ? null
+              : new LimitCheck(
+                  port.target(), port.rows(), OutgoingValues.unregistered(port.encoding()), stored);
     }
 
     void add(String id, Message message) throws IOException {

@@ -62,16 +62,20 @@ final class MergedKeys {
       }
     }
     if (!shared.isEmpty()) {
-      hashAll(RepairedState.CORRECTIONS, output, (key, hash) -> {
-        if (shared.contains(hash)) {
-          keys.add(key);
-        }
-      });
+      hashAll(
+          RepairedState.CORRECTIONS,
+          output,
+          (key, hash) -> {
+            if (shared.contains(hash)) {
+              keys.add(key);
+            }
+          });
     }
     return keys;
   }
 
-  private void hashAll(String file, String output, ObjLongConsumer<String> taker) throws IOException {
+  private void hashAll(String file, String output, ObjLongConsumer<String> taker)
+      throws IOException {
     List<String> batch = new ArrayList<>();
     try (var lines =
         Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(folder.resolve(file).toFile())) {

@@ -1,6 +1,5 @@
 package dev.reprise.client;
 
-import java.util.List;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.sink.Destination;
 import dev.reprise.engine.graph.Dataflow;
@@ -10,6 +9,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,9 @@ final class RepairedOutputs implements CorrectionSorter.Places {
   public boolean hasOtherWriters(String output) throws IOException {
     Plan.Tenancy tenancy = plan.tenancyOf(output);
     return tenancy == Plan.Tenancy.SHARED_ROWS
-        || (tenancy != Plan.Tenancy.SHARED_RECORDS && submission.outputs().containsKey(output) && ask(new Question(output, true)).hasOtherWriters());
+        || (tenancy != Plan.Tenancy.SHARED_RECORDS
+            && submission.outputs().containsKey(output)
+            && ask(new Question(output, true)).hasOtherWriters());
   }
 
   @Override
@@ -101,7 +103,8 @@ final class RepairedOutputs implements CorrectionSorter.Places {
     return answer;
   }
 
-  private EndpointSurvey.ForRepair survey(String output, boolean ofWriters, long epoch, @Nullable List<String> keys)
+  private EndpointSurvey.ForRepair survey(
+      String output, boolean ofWriters, long epoch, @Nullable List<String> keys)
       throws IOException {
     String url = Objects.requireNonNull(submission.outputs().get(output));
     String publisher =
@@ -116,7 +119,9 @@ final class RepairedOutputs implements CorrectionSorter.Places {
                 url,
                 plan.rowsOf(output),
                 false,
-                asked, 0).ask(client)
+                asked,
+                0)
+            .ask(client)
             .repair(),
         new EndpointSurvey.ForRepair(false, false, false, null, null));
   }

@@ -1,5 +1,6 @@
 package dev.reprise.formats;
 
+import java.util.function.UnaryOperator;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.BufferView;
@@ -36,8 +37,7 @@ public final class OutgoingValues {
     return before(
         receiver,
         encoding,
-        encoding instanceof Encoding.Registered it ? IDS.of(it, System.nanoTime())
-            : 0);
+        encoding instanceof Encoding.Registered it ? IDS.of(it, System.nanoTime()) : 0);
   }
 
   /** The same for one that only measures messages. It asks no registry. */
@@ -45,7 +45,8 @@ public final class OutgoingValues {
     return receiver -> before(receiver, encoding, 0);
   }
 
-  private static Sink.Receiver before(Sink.Receiver receiver, @Nullable Encoding encoding, int schemaId) {
+  private static Sink.Receiver before(
+      Sink.Receiver receiver, @Nullable Encoding encoding, int schemaId) {
     return switch (encoding) {
       case Encoding.Avro avro ->
           finishing(avro.schema(), new byte[0], writer(avro.schema(), avro.published()), receiver);

@@ -165,11 +165,7 @@ public final class SchemaRegistry {
     JsonNode reply =
         id.guid() == null
             ? call(
-                "/schemas/ids/"
-                    + id
-                    + "?subject=" + URLEncoder.encode(subject, UTF_8),
-                null,
-                NEVER)
+                "/schemas/ids/" + id + "?subject=" + URLEncoder.encode(subject, UTF_8), null, NEVER)
             : call("/schemas/guids/" + id, null, Set.of(NOT_FOUND));
     if (!reply.has("schema") || !reply.path("schemaType").asText("AVRO").equals(sort)) {
       return null;
@@ -178,8 +174,8 @@ public final class SchemaRegistry {
       return ProtobufNames.contextOf(reply.path("schema").asText());
     }
     try {
- String scope = scopeOf(within(scopeOf(subject), reply.path("subject").asText()));
- return parse(reply, scope, AvroDecoder.lenientParser(), new HashSet<>()).toString();
+      String scope = scopeOf(within(scopeOf(subject), reply.path("subject").asText()));
+      return parse(reply, scope, AvroDecoder.lenientParser(), new HashSet<>()).toString();
     } catch (AvroRuntimeException e) {
       return AvroDecoder.NOT_VALID + String.valueOf(e.getMessage()).replaceAll("\\R", " ");
     }

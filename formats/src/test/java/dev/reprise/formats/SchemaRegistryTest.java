@@ -72,7 +72,8 @@ class SchemaRegistryTest {
           byte[] reply = Json.bytes(page == null ? Map.of("error_code", 40402) : page);
           exchange.sendResponseHeaders(page == null ? 404 : 200, reply.length);
           exchange.getResponseBody().write(reply);
-          exchange.close(); });
+          exchange.close();
+        });
     server.start();
     return server;
   }
@@ -123,8 +124,11 @@ class SchemaRegistryTest {
 
   @Test
   void aSchemaThatIsNotValidFailsItsRecordAlone() {
-    assertThatThrownBy(
-            () -> read(Map.of("/schemas/ids/7?subject=orders-value", schema("Order", "{'name':'to','type':'Missing'}"))))
+    assertThatThrownBy(() ->
+            read(
+                Map.of(
+                    "/schemas/ids/7?subject=orders-value",
+                    schema("Order", "{'name':'to','type':'Missing'}"))))
         .isInstanceOf(BadLine.class)
         .hasMessageContainingAll("its schema is not valid", "Missing");
   }
@@ -163,11 +167,19 @@ class SchemaRegistryTest {
   void anOutputTakesNoIdFromAnotherContext() throws IOException {
     var staged = Map.of("subject", ":.staging:s", "id", 1);
     HttpServer server =
-        serve(Map.of("/subjects/s", staged, "/contexts/.staging/subjects/s", staged, "/subjects/s/versions", Map.of("id", 2)));
+        serve(
+            Map.of(
+                "/subjects/s",
+                staged,
+                "/contexts/.staging/subjects/s",
+                staged,
+                "/subjects/s/versions",
+                Map.of("id", 2)));
     try {
       String url = "http://127.0.0.1:" + server.getAddress().getPort();
       assertThat(new SchemaRegistry(url).register("s", "\"int\"", "\"long\"")).isEqualTo(2);
-      assertThat(new SchemaRegistry(url + "/contexts/.staging").register("s", "\"int\"")).isEqualTo(1);
+      assertThat(new SchemaRegistry(url + "/contexts/.staging").register("s", "\"int\""))
+          .isEqualTo(1);
     } finally {
       server.stop(0);
     }

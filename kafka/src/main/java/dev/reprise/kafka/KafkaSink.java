@@ -1,15 +1,11 @@
 package dev.reprise.kafka;
 
-import org.apache.kafka.common.record.internal.CompressionType;
-import java.util.Optional;
-import dev.reprise.api.connect.ColumnLimit;
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
@@ -18,8 +14,11 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -36,6 +35,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /** One topic. Each share of an epoch goes through the {@link Lane} of its number. */
@@ -95,12 +95,15 @@ final class KafkaSink implements ParallelSink, ReadableSink {
     return options.compression().type() != CompressionType.NONE
         ? List.of()
         : mostBytes().stream()
-            .map(it -> ColumnLimit.messageBytes(it - FRAMING_BYTES, "its topic's max.message.bytes of " + it))
+            .map(it ->
+                ColumnLimit.messageBytes(
+                    it - FRAMING_BYTES, "its topic's max.message.bytes of " + it))
             .toList();
   }
 
   private Optional<Long> mostBytes() throws IOException {
-    return topics.leastNumber(ConfigResource.Type.TOPIC, topic, TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
+    return topics.leastNumber(
+        ConfigResource.Type.TOPIC, topic, TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
   }
 
   @Override
@@ -125,7 +128,8 @@ final class KafkaSink implements ParallelSink, ReadableSink {
         topics.groups().stream().filter(it -> it.matches(".*-\\d+") && !it.contains(own)).toList();
     Set<Long> producers = new HashSet<>();
     for (OffsetAndMetadata stored : topics.offsetsIn(new TopicPartition(topic, 0), groups)) {
-      Intent intent = Intent.isIn(stored) ? Intent.fromOffsets(Map.of(0, stored), "of " + topic) : null;
+      Intent intent =
+          Intent.isIn(stored) ? Intent.fromOffsets(Map.of(0, stored), "of " + topic) : null;
       if (intent != null) {
         producers.add(intent.producerId());
       }
@@ -229,10 +233,7 @@ final class KafkaSink implements ParallelSink, ReadableSink {
   /** A topic's limit on a message holds for a whole batch. */
   private synchronized Lane.Options fittingOptions() throws IOException {
     if (fitted == null) {
-      fitted =
-          mostBytes()
-              .map(options::withBatchesUnder)
-              .orElse(options);
+      fitted = mostBytes().map(options::withBatchesUnder).orElse(options);
     }
     return fitted;
   }

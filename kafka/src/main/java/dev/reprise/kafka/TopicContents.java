@@ -1,7 +1,5 @@
 package dev.reprise.kafka;
 
-import java.util.function.Predicate;
-import java.util.Set;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.ReadableSink;
 import java.io.IOException;
@@ -10,7 +8,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -51,13 +51,14 @@ final class TopicContents {
 
   /** Returns what {@link ReadableSink.Stakes#outsiders} is. */
   String readInto(ReadableSink.Holdings into) throws IOException {
-    read(into::message,  false);
+    read(into::message, false);
     if (misplaced) {
       // The topic has gained partitions, and a key's newest messages are in the one that it has
       // now.
-      read(into::message,  true);
+      read(into::message, true);
     }
-    // An at-least-once output leaves no mark to say whose its messages are, and uses no transaction.
+    // An at-least-once output leaves no mark to say whose its messages are, and uses no
+    // transaction.
     findForeign(batch -> !batch.isTransactional());
     return foreign.isEmpty() ? "" : foreign.toString();
   }

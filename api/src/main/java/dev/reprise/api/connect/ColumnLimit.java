@@ -45,7 +45,11 @@ public record ColumnLimit(
   /** {@code setting} tells the user where the limit comes from. */
   public static ColumnLimit messageBytes(long most, String setting) {
     return new ColumnLimit(
-        List.of(), Measure.MESSAGE_BYTES, BigDecimal.ONE.negate(), BigDecimal.valueOf(most + 1), setting);
+        List.of(),
+        Measure.MESSAGE_BYTES,
+        BigDecimal.ONE.negate(),
+        BigDecimal.valueOf(most + 1),
+        setting);
   }
 
   public static ColumnLimit notNull(List<String> path) {

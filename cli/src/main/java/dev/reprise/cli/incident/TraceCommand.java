@@ -1,6 +1,5 @@
 package dev.reprise.cli.incident;
 
-import dev.reprise.replay.EventId;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.NearStoreOption;
@@ -12,6 +11,7 @@ import dev.reprise.history.remote.Remote;
 import dev.reprise.incident.search.KeyHistory;
 import dev.reprise.incident.trace.Lineage;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.EventId;
 import dev.reprise.replay.Selection;
 import dev.reprise.store.Store;
 import java.util.List;
@@ -109,8 +109,10 @@ public final class TraceCommand extends PipelineCommand {
             new Selection.Chain(start, epochs, Selection.Chain.Width.LINE), new ProgressNotes());
     if (!lineage.id().equals(start.strip())) {
       Terminal.note(
-          (EventId.parse(lineage.id()) == null ? "A repair wrote %s to correct %s, which came about like this."
- : "A repair wrote %s, which its fix made of the event %s. This is how production handled that event.")
+          (EventId.parse(lineage.id()) == null
+                  ? "A repair wrote %s to correct %s, which came about like this."
+                  : "A repair wrote %s, which its fix made of the event %s. This is how production"
+                        + " handled that event.")
               .formatted(start, lineage.id()));
     }
     Terminal.print(format.of(lineage));

@@ -1,6 +1,5 @@
 package dev.reprise.cli.operate;
 
-import dev.reprise.replay.verify.Verdict;
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.KeysOption;
 import dev.reprise.cli.terminal.Pairs;
@@ -9,6 +8,7 @@ import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.AppliedRepair;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -17,7 +17,9 @@ public final class RepairNotes {
     print(repair.count(), folder);
     List<String> refusals = repair.awaitRefusals();
     refusals.forEach(Terminal::note);
-    return refusals.isEmpty() && repair.count().unknown().isEmpty() && repair.count().merged().isEmpty();
+    return refusals.isEmpty()
+        && repair.count().unknown().isEmpty()
+        && repair.count().merged().isEmpty();
   }
 
   private static void print(LastValues.Count count, Path folder) {

@@ -221,6 +221,8 @@ final class Endpoints {
         ConnectorSink.mergesSpellings(sink, rows),
         asked.ofWriters() && sink.hasOtherWriters(asked.publisher()),
         asked.epoch() == 0 ? null : sink.rowsSetAside(asked.publisher(), asked.epoch()),
- asked.keys() == null || rows == null ? null : ConnectorSink.keyHashes(sink, rows, asked.keys()));
+        asked.keys() == null || rows == null
+            ? null
+            : ConnectorSink.keyHashes(sink, rows, asked.keys()));
   }
 }

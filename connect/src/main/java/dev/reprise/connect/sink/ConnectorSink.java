@@ -1,19 +1,18 @@
 package dev.reprise.connect.sink;
 
-import dev.reprise.api.Message;
-import dev.reprise.data.json.BadLine;
-import dev.reprise.api.connect.TableRow;
-import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.reprise.api.Message;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.data.json.BadLine;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Json;
@@ -28,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -86,11 +86,12 @@ public final class ConnectorSink implements PartSink {
   }
 
   /** Has a sink refuse an output that it could not publish, and returns its limits for the plan. */
-  public static @Nullable String check(Sink sink, @Nullable OutputRows rows, int level) throws IOException {
+  public static @Nullable String check(Sink sink, @Nullable OutputRows rows, int level)
+      throws IOException {
     RowSchema schema = StagedRows.schemaOf(rows);
     sink.check(schema);
     String all = LimitCheck.toStore(sink.limits(schema));
- return all == null ? null : LimitCheck.atLevel(all, level);
+    return all == null ? null : LimitCheck.atLevel(all, level);
   }
 
   /** The tenancy that a pipeline would have if it came to the sink's place now. */
@@ -117,7 +118,8 @@ public final class ConnectorSink implements PartSink {
     var staged = new StagedRows(rows);
     Map<Integer, TableRow> readable = new LinkedHashMap<>();
     for (int i = 0; i < keys.size(); i++) {
-      var deletion = new Message(keys.get(i).getBytes(UTF_8), null, List.of(), Message.NO_TIMESTAMP);
+      var deletion =
+          new Message(keys.get(i).getBytes(UTF_8), null, List.of(), Message.NO_TIMESTAMP);
       try {
         readable.put(i, staged.read("", deletion));
       } catch (BadLine _) {

@@ -1,6 +1,5 @@
 package dev.reprise.engine.output;
 
-import dev.reprise.formats.OutgoingValues;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
@@ -9,6 +8,7 @@ import dev.reprise.data.batch.RowPacker;
 import dev.reprise.data.batch.RowWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.OutgoingValues;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
@@ -220,7 +220,11 @@ public final class Outbox {
     for (int route = 0; route < routes.size(); route++) {
       Plan.Port port = ports.get(routes.get(route).port());
       String stored = port.sink() ? plan.limitsOf(port.target()) : null;
-      limits[route] = stored == null ? null : new LimitCheck(port.target(), port.rows(), OutgoingValues.unregistered(port.encoding()), stored);
+      limits[route] =
+          stored == null
+              ? null
+              : new LimitCheck(
+                  port.target(), port.rows(), OutgoingValues.unregistered(port.encoding()), stored);
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.reprise.formats.table;
 
-import dev.reprise.api.connect.Sink;
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,7 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
+import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -26,6 +25,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,7 @@ public final class LimitCheck {
   private final String output;
   private final List<ColumnLimit> limits;
   private final @Nullable Rows rows;
- private final @Nullable MessageSizeCheck size;
+  private final @Nullable MessageSizeCheck size;
 
   /** What is limited if the records are not rows. */
   private final List<Header> headers;
@@ -62,12 +62,19 @@ public final class LimitCheck {
   private final MessageLines.Reader line = new MessageLines.Reader();
   private final ByteReader in = new ByteReader();
 
-  /** {@code stored} came from {@link #toStore}. {@code finisher} turns staged messages into published ones. */
-  public LimitCheck(String output, @Nullable OutputRows itsRows, UnaryOperator<Sink.Receiver> finisher, String stored) {
- this.output = output;
- List<ColumnLimit> all;
- try {
- all = List.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class));
+  /**
+   * {@code stored} came from {@link #toStore}. {@code finisher} turns staged messages into
+   * published ones.
+   */
+  public LimitCheck(
+      String output,
+      @Nullable OutputRows itsRows,
+      UnaryOperator<Sink.Receiver> finisher,
+      String stored) {
+    this.output = output;
+    List<ColumnLimit> all;
+    try {
+      all = List.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class));
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "the limits of the output '" + output + "' are damaged", e);
@@ -114,9 +121,9 @@ public final class LimitCheck {
 
   /** The same for a message that this code may not have written. */
   public void check(Message message) {
- if (size != null) {
- size.check(message);
- }
+    if (size != null) {
+      size.check(message);
+    }
     if (rows != null) {
       checkRow(rows.staged.schema(), rows.staged.read("", message));
       return;
@@ -177,10 +184,10 @@ public final class LimitCheck {
         Stream.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class))
             .filter(it ->
                 switch (it.measure()) {
- case UTF_8 -> Rule.WHOLE_CHARACTERS.isIn(level);
- case MESSAGE_BYTES -> level >= MessageSizeCheck.FIRST_LEVEL;
- default -> true;
- })
+                  case UTF_8 -> Rule.WHOLE_CHARACTERS.isIn(level);
+                  case MESSAGE_BYTES -> level >= MessageSizeCheck.FIRST_LEVEL;
+                  default -> true;
+                })
             .toList());
   }
 
@@ -195,7 +202,7 @@ public final class LimitCheck {
   private static boolean fits(ColumnLimit limit, @Nullable Object value) {
     return switch (limit.measure()) {
       case NOT_NULL -> value != null;
- case MESSAGE_BYTES -> true;
+      case MESSAGE_BYTES -> true;
       case UTF_8 ->
           !(value instanceof String text) || text.codePoints().noneMatch(Utf8::isSurrogate);
       case FOLDER_NAME -> PartitionPath.canName(limit.path().getFirst(), value);

@@ -1,6 +1,5 @@
 package dev.reprise.formats.table;
 
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.Message;
@@ -8,6 +7,7 @@ import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.Sink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Holds messages to a limit of {@link ColumnLimit.Measure#MESSAGE_BYTES}. */

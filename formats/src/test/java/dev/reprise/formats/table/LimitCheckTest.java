@@ -1,8 +1,5 @@
 package dev.reprise.formats.table;
 
-import dev.reprise.formats.OutgoingValues;
-import java.util.Collections;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -12,9 +9,12 @@ import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Formats;
+import dev.reprise.formats.OutgoingValues;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +48,8 @@ class LimitCheckTest {
     var lines = new ByteWriter();
     lines.writeByte('\n');
     Formats.writer(format, type).write(record, lines);
-    var check = new LimitCheck("out", Formats.rows(format, type), it -> it, LimitCheck.toStore(limits));
+    var check =
+        new LimitCheck("out", Formats.rows(format, type), it -> it, LimitCheck.toStore(limits));
     return catchThrowable(() -> check.check(lines, 1));
   }
 
@@ -77,7 +78,11 @@ class LimitCheckTest {
     record Readings(List<Double> growing, List<Boolean> shrinking) {}
     String stored = LimitCheck.toStore(List.of(ColumnLimit.messageBytes(700, "its topic")));
     var check =
-        new LimitCheck("out", null, OutgoingValues.unregistered(Formats.describe(Format.avro(), Readings.class, "out")), stored);
+        new LimitCheck(
+            "out",
+            null,
+            OutgoingValues.unregistered(Formats.describe(Format.avro(), Readings.class, "out")),
+            stored);
     var writer = Formats.writer(Format.avro(), Readings.class);
     var lines = new ByteWriter();
 

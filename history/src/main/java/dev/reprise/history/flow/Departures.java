@@ -1,6 +1,5 @@
 package dev.reprise.history.flow;
 
-import dev.reprise.history.lines.RecordedCauses;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
@@ -8,6 +7,7 @@ import dev.reprise.engine.output.Stamps;
 import dev.reprise.history.flow.Passage.Sent;
 import dev.reprise.history.flow.Passage.Signal;
 import dev.reprise.history.lines.ChangedLines;
+import dev.reprise.history.lines.RecordedCauses;
 import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.runtime.exchange.Idleness;
@@ -64,7 +64,7 @@ final class Departures implements Closeable {
   }
 
   private final Plan.@Nullable Task recordedTask;
- private final Traffic.Holder holder;
+  private final Traffic.Holder holder;
   private final List<Departure> all = new ArrayList<>();
   private final Departure[] byRecordedRoute;
   private final List<Departure> touched = new ArrayList<>();
@@ -93,7 +93,7 @@ final class Departures implements Closeable {
     Wiring wiring = epoch.wiring();
     Traffic traffic = epoch.traffic();
     this.recordedTask = was;
- this.holder = traffic.new Holder();
+    this.holder = traffic.new Holder();
     List<Plan.Route> old = was == null ? List.of() : wiring.was.routes(was);
     this.byRecordedRoute = new Departure[old.size()];
     this.counts = new long[old.size()];
@@ -168,7 +168,10 @@ final class Departures implements Closeable {
       if (played.events() == step.events()) {
         add(played, step::number);
       } else {
-        addEach(played, index -> index < step.events() ? step.number(index) : -1, _ -> RecordedCauses.UNKNOWN);
+        addEach(
+            played,
+            index -> index < step.events() ? step.number(index) : -1,
+            _ -> RecordedCauses.UNKNOWN);
       }
       passUpTo(Long.MAX_VALUE);
       return;
@@ -195,13 +198,19 @@ final class Departures implements Closeable {
 
   /** {@code causes} says where each event came from that production did not have. */
   void add(Step played, IntToLongFunction numbers, IntToLongFunction causes) throws IOException {
-    addEach(played, numbers, index -> {
-      long number = numbers.applyAsLong(index);
-      return number < 0 || recordedTask == null ? causes.applyAsLong(index) : RecordedCauses.of(recordedTask, number);
-    });
+    addEach(
+        played,
+        numbers,
+        index -> {
+          long number = numbers.applyAsLong(index);
+          return number < 0 || recordedTask == null
+              ? causes.applyAsLong(index)
+              : RecordedCauses.of(recordedTask, number);
+        });
   }
 
-  private void addEach(Step played, IntToLongFunction numbers, IntToLongFunction causes) throws IOException {
+  private void addEach(Step played, IntToLongFunction numbers, IntToLongFunction causes)
+      throws IOException {
     played.outputs().forEach(it -> all.get(it.route()).is = it.records());
     noteTurns(played, false);
     Trace.Cursor own = played.result().trace().cursor();
@@ -215,7 +224,7 @@ final class Departures implements Closeable {
         countRecorded();
       }
       differed |= number < 0 || trace.fingerprint().differsFrom(own.fingerprint());
- endEvent(causes.applyAsLong(index));
+      endEvent(causes.applyAsLong(index));
     }
     for (LogEntry.Output output : played.outputs()) {
       sendEven(all.get(output.route()));

@@ -1,8 +1,8 @@
 package dev.reprise.history.flow;
 
-import dev.reprise.history.lines.RecordedCauses;
 import dev.reprise.history.lines.ChangedLines;
 import dev.reprise.history.lines.LineChanges;
+import dev.reprise.history.lines.RecordedCauses;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.manifest.Epoch;
@@ -77,7 +77,7 @@ record EpochRun(
             output,
             ids(task, recordedRoute),
             ids(task, route) + "c",
- new RecordedCauses(wiring.was, capture.epoch().attempt(), number()));
+            new RecordedCauses(wiring.was, capture.epoch().attempt(), number()));
     changed.add(lines);
     return lines;
   }

@@ -1,10 +1,10 @@
 package dev.reprise.history.flow;
 
-import dev.reprise.history.lines.RecordedCauses;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.output.Stamps;
+import dev.reprise.history.lines.RecordedCauses;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +16,7 @@ final class Feed {
   private Bytes records = Bytes.EMPTY;
   private long[] numbers = new long[256];
   private long[] causes = new long[0];
- private int count;
+  private int count;
 
   /** How many of the records have been played. */
   int played;

@@ -419,7 +419,8 @@ final class KeyedRun extends TaskRun {
         && feed.is(current.firstEvent(), current.events())) {
       departures().addWhole(played);
     } else {
-      departures().add(played, index -> feed.number(first + index), index -> feed.cause(first + index));
+      departures()
+          .add(played, index -> feed.number(first + index), index -> feed.cause(first + index));
     }
   }
 

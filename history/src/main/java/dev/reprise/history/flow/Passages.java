@@ -32,7 +32,7 @@ final class Passages {
     private static final int WAS = 2;
     private static final int IS = 3;
     private static final int CAUSE = 4;
- private static final int IDLENESS = 5;
+    private static final int IDLENESS = 5;
 
     private final Queue<Supplier<Bytes>> chunks = new ArrayDeque<>(1);
     private final long[] written = new long[IDLENESS + 1];
@@ -54,8 +54,9 @@ final class Passages {
           to.write(it.records().array(), it.records().from(), it.records().length());
           to.writeVarint(it.stamps().length);
           for (long stamp : it.stamps()) {
-            write(to, STAMP, stamp); }
- write(to, CAUSE, it.cause());
+            write(to, STAMP, stamp);
+          }
+          write(to, CAUSE, it.cause());
         }
         case Signal it -> {
           to.writeByte(it.own() ? OWN_SIGNAL : SIGNAL);

@@ -101,7 +101,8 @@ public final class ChangedLines implements Closeable {
   }
 
   /** Takes production's next lines, and those that stand in their place. */
-  public void compare(Bytes was, int wasCount, Bytes is, int isCount, long cause) throws IOException {
+  public void compare(Bytes was, int wasCount, Bytes is, int isCount, long cause)
+      throws IOException {
     if (!was.equals(is) || hasMessages(was)) {
       List<Bytes> before = SourceLines.split(was);
       List<Bytes> after = SourceLines.split(is);
@@ -154,7 +155,7 @@ public final class ChangedLines implements Closeable {
     hashes.out().writeByte(sides(was, is) | (sides(wasKey, isKey) << KEYED));
     if (hasText(change)) {
       texts.out().writeLong(number);
- texts.out().writeLong(cause);
+      texts.out().writeLong(cause);
     }
     for (int side = WAS; side <= IS; side++) {
       Bytes line = side == WAS ? was : is;
@@ -228,10 +229,13 @@ public final class ChangedLines implements Closeable {
         sidesIn.skipNBytes(2L * Long.BYTES * Integer.bitCount(sides & (WAS | IS)));
         boolean withText = hasText(change);
         long number = withText ? in.readLong() : 0;
- long cause = withText ? in.readLong() : 0;
+        long cause = withText ? in.readLong() : 0;
         Line was =
-            (sides & WAS) == 0 ? null : withText ? read(ids.published() + number, cause, in) : unknown;
-        Line is = (sides & IS) == 0 ? null : withText ? read(ids.added() + change, cause, in) : unknown;
+            (sides & WAS) == 0
+                ? null
+                : withText ? read(ids.published() + number, cause, in) : unknown;
+        Line is =
+            (sides & IS) == 0 ? null : withText ? read(ids.added() + change, cause, in) : unknown;
         was = keptAfterAll.get(change) ? null : was;
         is = publishedAfterAll.get(change) ? null : is;
         if (was != null || is != null) {

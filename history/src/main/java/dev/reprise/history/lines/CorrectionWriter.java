@@ -1,6 +1,5 @@
 package dev.reprise.history.lines;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -72,19 +72,24 @@ final class CorrectionWriter implements Closeable {
   }
 
   /** Adds a line that replaces none, with the event of production's that it comes from. */
-  void addFrom(String event, String output, ChangedLines.Line line, @Nullable Mark mark) throws IOException {
+  void addFrom(String event, String output, ChangedLines.Line line, @Nullable Mark mark)
+      throws IOException {
     write("add", output, line, Map.of("event", event), mark);
   }
 
   private void write(
-      String action, String output, ChangedLines.Line line, Map<String, String> otherIds,
+      String action,
+      String output,
+      ChangedLines.Line line,
+      Map<String, String> otherIds,
       @Nullable Mark... marks)
       throws IOException {
     json.writeStartObject();
     json.writeStringField("action", action);
     json.writeStringField("output", output);
     json.writeStringField("id", line.id());
-    for (var id : otherIds.entrySet()) { json.writeStringField(id.getKey(), id.getValue());
+    for (var id : otherIds.entrySet()) {
+      json.writeStringField(id.getKey(), id.getValue());
     }
     for (Mark mark : marks) {
       if (mark != null) {

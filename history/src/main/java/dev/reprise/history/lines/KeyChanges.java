@@ -1,6 +1,5 @@
 package dev.reprise.history.lines;
 
-import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -17,6 +16,7 @@ import dev.reprise.replay.Scratch;
 import dev.reprise.store.manifest.Plan;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -143,7 +143,7 @@ final class KeyChanges implements Closeable {
     row.route = route;
     row.number = number;
     row.change = change;
- row.cause = RecordedCauses.UNKNOWN;
+    row.cause = RecordedCauses.UNKNOWN;
     table.put(row, text);
   }
 
@@ -223,7 +223,7 @@ final class KeyChanges implements Closeable {
       Row row = rowOf(route, is);
       if (row != null && !row.unknown && is.id().equals(idOfLast(row))) {
         row.replaces = was != null;
- row.cause = is.cause();
+        row.cause = is.cause();
         table.put(row);
       } else {
         out.add(
@@ -377,7 +377,8 @@ final class KeyChanges implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (table; spellings) {
+    try (table;
+        spellings) {
       listed.close();
     }
   }

@@ -1,13 +1,14 @@
 package dev.reprise.history.lines;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.reprise.data.bytes.Bytes;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.io.Closeable;
-import dev.reprise.data.bytes.Bytes;
 
 /**
  * Finds the keys that were written in several ways which a table may take for one. Only the table
@@ -22,9 +23,12 @@ final class KeySpellings implements Closeable {
   private long metKeys;
   private final List<String> tables = new ArrayList<>();
 
-  /** It adds a row for each {@linkplain OutputKey#folded folded} key, with its last spelling, and one for each key. */
+  /**
+   * It adds a row for each {@linkplain OutputKey#folded folded} key, with its last spelling, and
+   * one for each key.
+   */
   KeySpellings(KeyTable table, Spool met) {
- this.met = met;
+    this.met = met;
     this.table = table;
   }
 

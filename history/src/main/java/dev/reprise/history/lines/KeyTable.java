@@ -49,8 +49,8 @@ final class KeyTable implements AutoCloseable {
     long number;
     int change;
 
- /** That of a last line which replaces none, as {@link RecordedCauses} has it. */
- long cause;
+    /** That of a last line which replaces none, as {@link RecordedCauses} has it. */
+    long cause;
 
     /** Whether production's line at that place is withdrawn. */
     boolean replaces;
@@ -116,7 +116,7 @@ final class KeyTable implements AutoCloseable {
       row.wasLast = in.readFixedLong();
       row.isLast = in.readFixedLong();
       row.number = in.readFixedLong();
- row.cause = in.readFixedLong();
+      row.cause = in.readFixedLong();
       row.wasWriter = in.readFixedInt();
       row.route = in.readFixedInt();
       row.change = in.readFixedInt();
@@ -141,7 +141,7 @@ final class KeyTable implements AutoCloseable {
     out.writeFixedLong(row.wasLast);
     out.writeFixedLong(row.isLast);
     out.writeFixedLong(row.number);
- out.writeFixedLong(row.cause);
+    out.writeFixedLong(row.cause);
     out.writeFixedInt(row.wasWriter);
     out.writeFixedInt(row.route);
     out.writeFixedInt(row.change);

@@ -76,7 +76,12 @@ public final class LineChanges implements Closeable {
 
   /** Starts one route's epoch. The ids are as in {@link RouteIds}. */
   public ChangedLines open(
-      String operator, int task, String output, String published, String added, RecordedCauses causes) {
+      String operator,
+      int task,
+      String output,
+      String published,
+      String added,
+      RecordedCauses causes) {
     var ids = new RouteIds(output, spaces.of(output), published, added, causes);
     return new ChangedLines(operator, task, ids, scratch, corrections != null);
   }

@@ -18,7 +18,11 @@ public record RecordedCauses(Plan plan, long attempt, long epoch) {
 
   String idOf(long cause) {
     Plan.Task task =
-        plan.tasks().stream().filter(it -> it.id() == cause >> NUMBER_BITS).findFirst().orElseThrow();
-    return new EventId(task.operator().name(), task.index(), attempt, epoch, cause - of(task, 0)).toString();
+        plan.tasks().stream()
+            .filter(it -> it.id() == cause >> NUMBER_BITS)
+            .findFirst()
+            .orElseThrow();
+    return new EventId(task.operator().name(), task.index(), attempt, epoch, cause - of(task, 0))
+        .toString();
   }
 }

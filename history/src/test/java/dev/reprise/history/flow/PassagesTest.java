@@ -21,12 +21,20 @@ class PassagesTest {
             n % 2,
             n % 3,
             Bytes.of(new byte[n % 11]),
-            Arrays.copyOf(new long[] {-n, Long.MAX_VALUE}, n % 3), n / 7, n - 1);
+            Arrays.copyOf(new long[] {-n, Long.MAX_VALUE}, n % 3),
+            n / 7,
+            n - 1);
   }
 
   private static Object contents(@Nullable Passage passage) {
     return passage instanceof Passage.Sent it
-        ? List.of(it.replaced(), it.count(), it.records(), Arrays.toString(it.stamps()), it.clock(), it.cause())
+        ? List.of(
+            it.replaced(),
+            it.count(),
+            it.records(),
+            Arrays.toString(it.stamps()),
+            it.clock(),
+            it.cause())
         : requireNonNull(passage);
   }
 

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Leads from a line that a repair published, which no event wrote, to the one that it corrects, or else to the event that it comes from. */
+/**
+ * Leads from a line that a repair published, which no event wrote, to the one that it corrects, or
+ * else to the event that it comes from.
+ */
 final class RepairedLines {
   private static final Pattern ADDED = Pattern.compile(".*\\.e(\\d+)\\.r\\d+\\.c\\d+");
 

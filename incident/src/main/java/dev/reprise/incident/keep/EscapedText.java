@@ -54,7 +54,9 @@ final class EscapedText {
   }
 
   private static String edit(String text, int urlLayers, UnaryOperator<String> edit) {
-    return throughJson( text, layer -> {
+    return throughJson(
+        text,
+        layer -> {
           String edited = edit.apply(layer);
           for (Pattern url : urlLayers == 0 ? List.<Pattern>of() : URLS) {
             edited = behind(url, edited, it -> edit(it, urlLayers - 1, edit));

@@ -223,7 +223,9 @@ final class Pseudonyms {
                     .anyMatch(it ->
                         Trees.sameName(name, it)
                             || Trees.sameName(name, it.substring(it.lastIndexOf('.') + 1)));
-        object.set(isNoted(name) ? standIn(name) : EscapedText.edit(name, this::replaceLongNumbers), replace(field.getValue(), isNamed));
+        object.set(
+            isNoted(name) ? standIn(name) : EscapedText.edit(name, this::replaceLongNumbers),
+            replace(field.getValue(), isNamed));
       }
       return object;
     }
@@ -238,8 +240,7 @@ final class Pseudonyms {
   String replace(String text) {
     return isNoted(text)
         ? standIn(text)
-        : EscapedText.edit(
-            EscapedText.edit(text, this::replaceTexts), this::replaceLongNumbers);
+        : EscapedText.edit(EscapedText.edit(text, this::replaceTexts), this::replaceLongNumbers);
   }
 
   private String replaceTexts(String text) {
@@ -256,7 +257,11 @@ final class Pseudonyms {
 
   /** For a message's key or header, which may hold a number under no name or any. */
   String replaceNumbers(String text) {
-    return numbers.contains(text) ? standIn(text) : DIGITS.matcher(text).replaceAll(it -> numbers.contains(it.group()) ? standIn(it.group()) : it.group());
+    return numbers.contains(text)
+        ? standIn(text)
+        : DIGITS
+            .matcher(text)
+            .replaceAll(it -> numbers.contains(it.group()) ? standIn(it.group()) : it.group());
   }
 
   private String replaceLongNumbers(String text) {
@@ -265,11 +270,15 @@ final class Pseudonyms {
 
   /** A number may be padded, or follow a country's code. The longest goes first. */
   private String replaceWithinDigits(String run) {
-    for (int length = run.length(); length >= LONG_DIGITS; length = Math.min(length - 1, MOST_INNER_DIGITS)) {
+    for (int length = run.length();
+        length >= LONG_DIGITS;
+        length = Math.min(length - 1, MOST_INNER_DIGITS)) {
       for (int at = 0; at + length <= run.length(); at++) {
         String part = run.substring(at, at + length);
         if (numbers.contains(part)) {
-          return replaceWithinDigits(run.substring(0, at)) + standIn(part) + replaceWithinDigits(run.substring(at + length));
+          return replaceWithinDigits(run.substring(0, at))
+              + standIn(part)
+              + replaceWithinDigits(run.substring(at + length));
         }
       }
     }

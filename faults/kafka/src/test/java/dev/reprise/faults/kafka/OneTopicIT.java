@@ -1,6 +1,5 @@
 package dev.reprise.faults.kafka;
 
-import org.apache.kafka.clients.producer.ProducerRecord;
 import static dev.reprise.faults.kafka.Rig.items;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,11 +92,11 @@ class OneTopicIT {
   void aMessageThatIsTooLargeFailsBeforeItsEpochCommits() throws Exception {
     rig.topics("large", 1);
     limitMessages("large-out", 1000);
-    sendWithKeyOf(700);
+    sendWithKeyOf(300);
     rig.submit("large", "envelopes", "", "");
     rig.awaitOutput("large", 1);
 
-    sendWithKeyOf(900);
+    sendWithKeyOf(500);
     rig.awaitProblem("large", "can't hold a message of");
 
     limitMessages("large-out", 2000);
@@ -114,7 +114,8 @@ class OneTopicIT {
   private static void limitMessages(String name, int bytes) throws Exception {
     var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
     var limit =
-        new AlterConfigOp(new ConfigEntry("max.message.bytes", "" + bytes), AlterConfigOp.OpType.SET);
+        new AlterConfigOp(
+            new ConfigEntry("max.message.bytes", "" + bytes), AlterConfigOp.OpType.SET);
     rig.kafka.admin().incrementalAlterConfigs(Map.of(topic, List.of(limit))).all().get();
     rig.kafka.awaitMetadata();
   }

@@ -1,11 +1,8 @@
 package dev.reprise.faults.kafka;
 
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.TopicPartition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.faults.rig.Wait;
@@ -25,7 +22,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -240,7 +239,15 @@ class RepairsIT {
     }
 
     int exit =
-        run("repair", name, "--set=drop=10", "--from-epoch=1", "--apply", "--keys=out=replace", "-o", dir.resolve(name));
+        run(
+            "repair",
+            name,
+            "--set=drop=10",
+            "--from-epoch=1",
+            "--apply",
+            "--keys=out=replace",
+            "-o",
+            dir.resolve(name));
 
     assertThat(exit).as(said).isEqualTo(expected.contains("deleted") ? 0 : CANNOT_VERIFY);
     rig.client.resume(name);
@@ -314,11 +321,13 @@ class RepairsIT {
 
   @ParameterizedTest
   @CsvSource({"copied, n, ''", "summed, SUM(n), GROUP BY id"})
-  void anAddedRowIsTracedToTheEventThatProductionDropped(String table, String value, String grouping) throws Exception {
+  void anAddedRowIsTracedToTheEventThatProductionDropped(
+      String table, String value, String grouping) throws Exception {
     server.sql("CREATE TABLE " + table + " (id text PRIMARY KEY, n bigint, reprise_id text)");
     String script =
         table(table, table, "n")
-            + "INSERT INTO %s SELECT id, %s FROM events WHERE n > %%d %s;".formatted(table, value, grouping);
+            + "INSERT INTO %s SELECT id, %s FROM events WHERE n > %%d %s;"
+                .formatted(table, value, grouping);
     String idOf = "SELECT reprise_id FROM " + table + " WHERE n = ";
     submit(table, script.formatted(5), "a", 8, "overlooked", 1, "b", 7);
     Rig.eventually(() -> !server.sql(idOf + 7).isEmpty());

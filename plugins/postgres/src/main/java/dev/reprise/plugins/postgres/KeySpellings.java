@@ -1,6 +1,5 @@
 package dev.reprise.plugins.postgres;
 
-import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.api.connect.Sink;
@@ -9,6 +8,7 @@ import dev.reprise.plugins.postgres.PostgresTable.Column;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -174,7 +174,8 @@ record OwnTables(Connection connection, PostgresTable table, String output) {
   private List<String> ofMarks(String column, Predicate<String> families) throws SQLException {
     return Sql.query(
             connection,
-            "SELECT family, %s FROM %s WHERE table_name = ? ORDER BY family, writer".formatted(column, table.beside(MARKS)),
+            "SELECT family, %s FROM %s WHERE table_name = ? ORDER BY family, writer"
+                .formatted(column, table.beside(MARKS)),
             row -> Map.entry(row.getString(1), row.getString(2)),
             table.name())
         .stream()

@@ -1,7 +1,6 @@
 package dev.reprise.plugins.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.api.connect.Sink;
@@ -9,6 +8,7 @@ import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * The sum of the hashes of a table's rows. Each output notes what its own writes have added to it,

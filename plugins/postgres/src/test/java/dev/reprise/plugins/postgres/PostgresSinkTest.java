@@ -1,6 +1,5 @@
 package dev.reprise.plugins.postgres;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -31,6 +30,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -387,7 +387,8 @@ class PostgresSinkTest {
     try (Sink sink = sink("t");
         Sink lenient = sink("t", "refused", "set-aside")) {
       limits =
-          new LimitCheck("out", rows, it -> it, LimitCheck.toStore(sink.limits(StagedRows.schemaOf(rows))));
+          new LimitCheck(
+              "out", rows, it -> it, LimitCheck.toStore(sink.limits(StagedRows.schemaOf(rows))));
       assertThat(lenient.limits(StagedRows.schemaOf(rows))).isEmpty();
     }
     Set<Boolean> verdicts = new HashSet<>();
