@@ -1,6 +1,5 @@
 package dev.reprise.formats;
 
-import java.util.function.UnaryOperator;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.BufferView;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 

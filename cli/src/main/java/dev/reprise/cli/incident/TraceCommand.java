@@ -112,7 +112,7 @@ public final class TraceCommand extends PipelineCommand {
           (EventId.parse(lineage.id()) == null
                   ? "A repair wrote %s to correct %s, which came about like this."
                   : "A repair wrote %s, which its fix made of the event %s. This is how production"
-                        + " handled that event.")
+                      + " handled that event.")
               .formatted(start, lineage.id()));
     }
     Terminal.print(format.of(lineage));
