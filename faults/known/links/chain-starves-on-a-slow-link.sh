@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Two nodes with a round trip of 300 ms (DELAY is each way), and eight quick keyed steps (STEPS). After a quiet spell, 200,000 small records arrive.
+# Two nodes with a round trip of 300 ms (DELAY is each way), and sixteen quick keyed steps (STEPS). After a quiet spell, 200,000 small records arrive.
 # Right, as on 0.5.0: they are out within 40 s. CONTROL=1 has one step.
 source "$(dirname "$0")/../lib.sh"; source "$HERE/common.sh"
 cat >Chain.java <<'J'
@@ -24,7 +24,7 @@ done
 both_up() { [ "$("$R" level --json 2>/dev/null | jq '.nodes | length')" = 2 ]; }
 within 60 both_up || broken "no cluster"
 seq 10 | arrive a; [ -z "${CONTROL:-}" ] || STEPS=1
-submit chain.jar --parallelism 2 --epoch 2s --set steps=${STEPS:-8} --in 'in=in?follow=true' --out out=out
+submit chain.jar --parallelism 2 --epoch 2s --set steps=${STEPS:-16} --in 'in=in?follow=true' --out out=out
 within 90 has_lines 10 || broken "no first output"
 echo "${DELAY:-150}" >delay; sleep 5
 seq 11 200000 | arrive b; began=$SECONDS

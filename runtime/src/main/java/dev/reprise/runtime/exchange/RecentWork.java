@@ -9,6 +9,9 @@ package dev.reprise.runtime.exchange;
 public final class RecentWork {
   public static final long USUAL_HORIZON_NANOS = 250_000_000;
 
+  /** The least share of its memory that it keeps, which bounds the growth along any chain. */
+  private static final double LEAST_MEMORY = 1.0 / 3;
+
   private final long leastHorizonNanos;
   private final int memory;
   private long horizonNanos;
@@ -40,8 +43,11 @@ public final class RecentWork {
 
   /** Adds work that was spread over a time. */
   public void add(long work, long nanos) {
-    double horizons = (double) Math.max(1, nanos) / Math.max(horizonNanos, spanNanos);
-    double faded = -Math.expm1(-horizons / memory);
+    double span = (double) Math.max(horizonNanos, spanNanos);
+    double horizons = Math.max(1, nanos) / span;
+    // A slow link stretches the horizon. A memory that stretched too would keep queues short.
+    double remembered = Math.max(memory * Math.max(horizonNanos / span, LEAST_MEMORY), 1);
+    double faded = -Math.expm1(-horizons / remembered);
     amount += (work / horizons - amount) * faded;
   }
 

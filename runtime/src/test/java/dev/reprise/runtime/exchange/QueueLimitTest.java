@@ -34,6 +34,17 @@ class QueueLimitTest {
   }
 
   @Test
+  void aQueueInALongChainFillsASlowLinkWithinSeconds() {
+    var limit = new QueueLimit(1, 1, 8, Caution.NONE, () -> nanos);
+    for (int sent; (sent = (int) limit.bytes(0)) < 64 << 10; ) {
+      assertThat(nanos).isLessThan(20_000_000_000L);
+      limit.sent(sent);
+      nanos += 300_000_000;
+      limit.taken(sent);
+    }
+  }
+
+  @Test
   void aSlowLinkIsNotTakenForASlowConsumer() {
     assertThat(afterSlowRoundTrips(true)).isGreaterThan(1 << 20);
     assertThat(afterSlowRoundTrips(false)).isLessThan(1 << 10);
