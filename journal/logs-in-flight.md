@@ -6,7 +6,9 @@ A cap [was built after 0.5.0](bugs/accepted-logs-delay-records.md). This is how 
 
 When the link to the store narrows, uploads of logs are aborted, but [what the network has accepted](bugs/capture-delays-records.md) still shares the link with checkpoints. A node could start 8 to 32 objects at once, of any size, on a link that it had not tried since the last epoch.
 
-## No sender can bound the delay
+## An argument that no sender can bound the delay
+
+**We were wrong to take this for a limit of the design.** It binds only a sender that must record everything, or a link that may stop carrying state and output. The promise allows gaps, so what remains is [an open bug](bugs/logs-for-a-distant-store-delay-records.md).
 
 Assume that logs and checkpoints share a link, that the link can't be told to drop or hold back bytes that it has accepted, and that its rate may fall without notice.
 
@@ -14,7 +16,7 @@ A system that records must at some time hand the link B bytes of logs, with B ab
 The next checkpoint is sent within one epoch E, and waits at least B/r − E longer than it would with no logs. That passes any bound once r is small enough.
 
 The proof has a limit. If r must still carry state and output, it has a floor, and a small enough B does bound the delay. In the open case r is 200 kB/s and the bound is 4 s, so three nodes could each have about 270 kB in flight.
-So that one script could be passed, though the promise can't be kept in general.
+So that one script could be passed.
 
 ## Options
 

@@ -21,7 +21,7 @@ A second proxy accepts 8 MB on a connection, and serves what it has read in orde
 
 That limit alone would lose captures on a healthy store: 128 KiB at 50 ms a request is 2.6 MB/s. So it rises to twice what is logged during one request, if that much has just landed. Any system that records everything must have half of that in flight.
 Objects also hold at least 20 ms of logs. Without that, a job with 443 MiB of logs made 1,800 objects in place of 12, and took 3.1 s in place of 1.7.
-A pipeline that logs far more than it writes can therefore still be delayed if the link falls to under a request's logs an epoch. That is the case which [the proof](../logs-in-flight.md#no-sender-can-bound-the-delay) covers.
+A pipeline that logs far more than it writes can therefore still be delayed if the link falls to under a request's logs an epoch. That is [an open bug](logs-for-a-distant-store-delay-records.md).
 
 **What failed on the way.**
 
@@ -47,4 +47,4 @@ No run had a gap. `faults/run pressure throttled --rate 20000` passed on three c
 ## A bug of the fix
 
 A tester of this fix, a model, found that captures fell steadily behind with 2 s epochs if each request took 800 ms. What had landed faded within a second, so the limit never reached two objects. It now fades over two requests. Two new cases of `LogAllowanceTest` failed first. They allow two requests' worth of unsent logs, and the older cases keep their bound.
-Above a second, `Congestion` also takes each small object for a sign of a narrow link.
+Above a second, `Congestion` also [took each small object for a sign of a narrow link](slow-requests-starve-the-logs.md).

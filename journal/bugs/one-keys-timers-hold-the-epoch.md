@@ -48,3 +48,5 @@ A stuck task would report its record's stamp. A second attempt would fail at the
 - It restarts twice for each leap, and repeats lookups and at-least-once output each time.
 - It serves one ordered partition. Each further partition needs another restart, and a record that an earlier operator's timer made has no line.
 - The watermark is committed epochs before its line. If a trial ignores it, `try` withdraws ticks that no change touched. If a trial follows it, a fix of the very timestamp that leapt finds its record late. Either trades a long epoch for a wrong verdict.
+
+A last review before 0.6.0 looked for a small mend of this and of [timers before a window](timers-before-a-window-hold-the-epoch.md), found none beyond these designs, and wrote no code.

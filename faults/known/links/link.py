@@ -1,8 +1,9 @@
-"""link.py PORT TO: forwards on 127.0.0.1 with no limit on bandwidth. Replies are late by the milliseconds in the file `delay`. It counts PUTs in `puts`."""
-import asyncio, sys, time
-delay = puts = 0
+"""link.py PORT TO: forwards on 127.0.0.1. Replies are late by the milliseconds in the file `delay`.
+While the file `narrow` exists, requests share 200 kB/s, in the order that their bytes were accepted."""
+import asyncio, os, sys, time
+delay = free_at = 0
 async def pump(reader, writer, late):
-    global puts
+    global free_at
     queue = asyncio.Queue()
     async def send():
         while True:
@@ -14,8 +15,9 @@ async def pump(reader, writer, late):
     while data:
         try: data = await reader.read(1 << 20)
         except OSError: data = b""
-        puts += data.startswith(b"PUT ")
-        queue.put_nowait((time.monotonic() + (delay if late and not data.startswith(b"HTTP/1.1 100") else 0), data))
+        due = time.monotonic() + (delay if late else 0)
+        if not late and os.path.exists("narrow"): due = free_at = max(due, free_at) + len(data) / 200_000
+        queue.put_nowait((due, data))
     await sending
 async def serve(reader, writer):
     back, forth = await asyncio.open_connection("127.0.0.1", int(sys.argv[2]))
@@ -25,6 +27,5 @@ async def main():
     server = await asyncio.start_server(serve, "127.0.0.1", int(sys.argv[1]))
     while server:
         delay = int(open("delay").read() or 0) / 1000
-        open("puts", "w").write(str(puts))
         await asyncio.sleep(0.2)
 asyncio.run(main())

@@ -39,6 +39,18 @@ final class Congestion {
   /** An upload of this size says something of a link that is narrow. */
   private static final long TELLING_BYTES = 16 << 10;
 
+  /** An upload that lands within this met no queue. One of {@link #briefBytes} takes longer. */
+  static final long BRISK_NANOS = GRACE_NANOS / 5;
+
+  /** Small uploads understate a distant store's speed, so a large log gets a try in the end. */
+  private static final long WARY_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  /** Whether logs were aborted, and no upload has since shown that the link is wide. */
+  private boolean wary;
+
+  /** What a request takes without any bytes, by the last probe and every upload since. */
+  private long requestNanos;
+
   /** How long the aborted log would take at the best speed seen with or after it, or else 0. */
   private double retryNanos;
 
@@ -46,6 +58,7 @@ final class Congestion {
   private long toldAt;
 
   private double toldNanosPerByte;
+  private long toldNanos;
   private boolean toldSinceAbort;
   private long restUntil;
   private long abortedBytes;
@@ -69,15 +82,35 @@ final class Congestion {
     periodStart = now;
   }
 
+  /** Takes the time of a request without bytes, which may explain the upload before it. */
+  void probed(long nanos, long uploadNanos, long now) {
+    boolean wasSlow = uploadNanos > graceNanos();
+    requestNanos = Math.min(nanos, uploadNanos);
+    if (wasSlow && uploadNanos <= graceNanos()) {
+      restUntil = now;
+      window = Math.max(window, FIRST_CAPTURES);
+    }
+  }
+
+  long requestNanos() {
+    return requestNanos;
+  }
+
+  /** No upload is slow before this. Backing off would not shorten what every request takes. */
+  long graceNanos() {
+    return Math.max(GRACE_NANOS, requestNanos * 3 / 2);
+  }
+
   /** Whether an upload of this size should have ended by now. */
   boolean slow(long bytes, long elapsedNanos) {
     double best = Math.max(bestBytesPerNano, earlierBestBytesPerNano);
-    return elapsedNanos > GRACE_NANOS
+    return elapsedNanos > graceNanos()
         && (bytes < SMALL_BYTES || elapsedNanos * best > SLOWDOWN * bytes);
   }
 
   /** A window that is not in use says nothing of the store, so it drifts back to the first. */
   void landed(long bytes, long start, long now, int runningCaptures) {
+    requestNanos = Math.min(requestNanos, now - start);
     if (!slow(bytes, now - start)) {
       boolean widen = window < FIRST_CAPTURES || 2 * runningCaptures >= window;
       window =
@@ -90,6 +123,7 @@ final class Congestion {
     }
     if (bytes >= TELLING_BYTES) {
       toldAt = now;
+      toldNanos = now - start;
       toldNanosPerByte = (double) Math.max(1, now - start) / bytes;
       double atThisSpeed = abortedBytes * toldNanosPerByte;
       retryNanos = toldSinceAbort ? Math.min(retryNanos, atThisSpeed) : atThisSpeed;
@@ -97,6 +131,7 @@ final class Congestion {
       if (Math.max(abortedBytes, SMALL_BYTES) * toldNanosPerByte < GRACE_NANOS) {
         holdNanos = Math.min(holdNanos, FIRST_HOLD_NANOS);
         restUntil = now;
+        wary = false;
       }
     }
     if (bytes >= SMALL_BYTES) {
@@ -128,6 +163,14 @@ final class Congestion {
     holdNanos = Math.clamp(4 * holdNanos, FIRST_HOLD_NANOS, LONGEST_HOLD_NANOS);
     abortedAt = now;
     window = 1;
+    wary = true;
+  }
+
+  /** What a link that has narrowed carries in so long. There is no limit if it may be wide. */
+  long carriedWithin(long nanos, long now) {
+    boolean narrow =
+        wary && toldNanos > requestNanos + BRISK_NANOS && now - toldAt < LONGEST_HOLD_NANOS && now - abortedAt < WARY_NANOS;
+    return narrow && !leaving ? (long) (nanos / toldNanosPerByte) : Long.MAX_VALUE;
   }
 
   /**

@@ -46,6 +46,7 @@ final class LogAllowance {
 
   private int oldest;
   private long uploadNanos;
+  private long requestNanos;
 
   LogAllowance(long now) {
     fadedAt = now;
@@ -75,13 +76,23 @@ final class LogAllowance {
     waiting = bytes;
   }
 
+  /** Takes what a request to the store takes without any bytes. */
+  void requestsTake(long nanos) {
+    requestNanos = nanos;
+  }
+
   void aborted() {
     landed = 0;
   }
 
   /** The most bytes in flight. One object may always go, whatever its size. */
   long bytes(long now) {
-    return Math.max(safeBytes, needed(now));
+    return bytes(now, Long.MAX_VALUE);
+  }
+
+  /** The same, on a link that is known to carry only so much in half an epoch. */
+  long bytes(long now, long carried) {
+    return Math.max(safeBytes, Math.min(carried, needed(now)));
   }
 
   /** The most bytes of a new object. Each costs a request, so it takes all that is safe. */
@@ -100,8 +111,8 @@ final class LogAllowance {
   private void fade(long now) {
     queued *= Math.exp((fadedAt - now) / HORIZON_NANOS);
     // What one request landed must still count when the next does, or the limit could never rise.
-    landed *=
-        Math.exp((fadedAt - now) / Math.clamp(2.0 * uploadNanos, HORIZON_NANOS, 2 * HORIZON_NANOS));
+    double longest = 2 * Math.max(HORIZON_NANOS, (double) requestNanos);
+    landed *= Math.exp((fadedAt - now) / Math.clamp(2.0 * uploadNanos, HORIZON_NANOS, longest));
     fadedAt = now;
   }
 }

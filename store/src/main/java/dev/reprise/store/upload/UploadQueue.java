@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -56,7 +57,8 @@ import org.slf4j.LoggerFactory;
  * is left before the next. There may be none, so they go on singly while each lands at once.
  *
  * <p>Captures that have begun give way too. Once a checkpoint or a commit is late by half an epoch,
- * those that are slow themselves are aborted, and none starts for a while.
+ * those that are slow themselves are aborted, and none starts for a while. One that was cut for the
+ * wide link then waits for as long as the narrow one could not carry it in an epoch.
  */
 public final class UploadQueue implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UploadQueue.class);
@@ -66,10 +68,8 @@ public final class UploadQueue implements AutoCloseable {
   private static final long FULL_NANOS = SECONDS.toNanos(1);
   private static final long WARNING_NANOS = SECONDS.toNanos(10);
   private static final long LONGEST_RETRY_MILLIS = 500;
+  private static final long LONGEST_PROBE_NANOS = SECONDS.toNanos(2);
   private static final long WATCH_MILLIS = 100;
-
-  /** A log that lands within this met no queue. One of {@link #briefBytes} takes longer. */
-  private static final long BRISK_NANOS = Congestion.GRACE_NANOS / 5;
 
   private static final class Lane {
     final Deque<Upload> waiting = new ArrayDeque<>();
@@ -104,6 +104,13 @@ public final class UploadQueue implements AutoCloseable {
   /** The pipeline of the last capture, if that showed that the link has room. */
   private @Nullable String brisk;
 
+  /** The least patience of any pipeline here, or of the last ones if none is left. */
+  private long leastPatienceNanos = Congestion.GRACE_NANOS;
+
+  /** Until when captures wait for the probe that is under way, if one is. */
+  private @Nullable Long probedBy;
+
+  private boolean abortedSinceProbe;
   private boolean closed;
   private boolean watching;
   private volatile long briefBytes = Long.MAX_VALUE;
@@ -113,7 +120,7 @@ public final class UploadQueue implements AutoCloseable {
     this(store, () -> false);
   }
 
-  /** While {@code capturesUrgent}, captures wait for nothing. It must take no lock. */
+  /** While {@code capturesUrgent}, captures wait for no checkpoint that is on time. It must take no lock. */
   public UploadQueue(Store store, BooleanSupplier capturesUrgent) {
     this(store, capturesUrgent, System::nanoTime);
   }
@@ -139,10 +146,10 @@ public final class UploadQueue implements AutoCloseable {
     private final String pipeline;
     private boolean ended;
 
-    /** Whether state or output has been slow to land since the last barrier, or the one before. */
-    private boolean slow;
+    /** The longest that state or output took to land since the last barrier, and the one before. */
+    private long slowestNanos;
 
-    private boolean slowBefore;
+    private long slowestBeforeNanos;
 
     /**
      * How long its state, output and commits may be held up before captures are aborted for them.
@@ -167,6 +174,10 @@ public final class UploadQueue implements AutoCloseable {
       return quickestNanos + patienceNanos;
     }
 
+    private boolean wasSlow() {
+      return Math.max(slowestNanos, slowestBeforeNanos) > congestion.graceNanos();
+    }
+
     private Session(String pipeline, Duration epoch) {
       this.pipeline = pipeline;
       this.epochNanos = epoch.toNanos();
@@ -186,8 +197,8 @@ public final class UploadQueue implements AutoCloseable {
     /** Says that an epoch is ending. */
     public void barrier() {
       synchronized (UploadQueue.this) {
-        slowBefore = slow;
-        slow = false;
+        slowestBeforeNanos = slowestNanos;
+        slowestNanos = 0;
         long now = clock.getAsLong();
         bytesANano = (double) bytesInEpoch / Math.max(epochNanos, now - barrierAt);
         bytesInEpoch = 0;
@@ -206,7 +217,7 @@ public final class UploadQueue implements AutoCloseable {
         if (committing.remove(this)) {
           long took = clock.getAsLong() - barrierAt;
           quickestNanos = quickestNanos == 0 ? took : Math.min(quickestNanos, took);
-          if (slow || slowBefore) {
+          if (wasSlow()) {
             congestion.restartCaptures();
             brisk = null;
           }
@@ -292,7 +303,7 @@ public final class UploadQueue implements AutoCloseable {
     }
 
     boolean isSlow(long now) {
-      return now - startedAt > Congestion.GRACE_NANOS;
+      return now - startedAt > congestion.graceNanos();
     }
 
     void fail() {
@@ -321,15 +332,23 @@ public final class UploadQueue implements AutoCloseable {
   /** Tasks that have left may run on other nodes, so the last limit stays when there are none. */
   private void protectEpochs() {
     running.stream()
-        .mapToLong(it -> it.epochNanos)
-        .min()
-        .ifPresent(shortest ->
-            allowance.protect(shortest, running.stream().mapToDouble(it -> it.bytesANano).sum()));
+        .min(Comparator.comparingLong(it -> it.epochNanos))
+        .ifPresent(shortest -> {
+          leastPatienceNanos = shortest.patienceNanos;
+          allowance.protect(shortest.epochNanos, running.stream().mapToDouble(it -> it.bytesANano).sum());
+        });
     sizeLogs(clock.getAsLong());
   }
 
   private void sizeLogs(long now) {
-    mostLogBytes = capturesUrgent.getAsBoolean() ? Long.MAX_VALUE : allowance.objectBytes(now);
+    mostLogBytes = sharesTheStore(now) ? Long.MAX_VALUE : allowance.objectBytes(now);
+  }
+
+  /** Urgent captures lose their privilege once they are in a checkpoint's way. */
+  private boolean sharesTheStore(long now) {
+    return capturesUrgent.getAsBoolean()
+        && !congestion.holdsCaptures(now)
+        && congestion.carriedWithin(leastPatienceNanos, now) == Long.MAX_VALUE;
   }
 
   /** Says that the node is about to stop, so that logs can't wait for a better link. */
@@ -391,20 +410,25 @@ public final class UploadQueue implements AutoCloseable {
     // A barrier waits for its epoch's earlier output too, so neither lane holds back the other.
     start(lane(CHECKPOINT), CHECKPOINT_SLOTS, _ -> true);
     start(lane(OUTPUT), CHECKPOINT_SLOTS, _ -> true);
-    if (capturesUrgent.getAsBoolean()) {
+    if (sharesTheStore(now)) {
       start(lane(CAPTURE), Congestion.MOST_CAPTURES, _ -> true);
     }
     if (lane(CHECKPOINT).runningBytes() < Congestion.SMALL_BYTES
         && !overdue(lane(CHECKPOINT), now)) {
       start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
-      if (!congestion.holdsCaptures(now)) {
+      if (!congestion.holdsCaptures(now) && (probedBy == null || now - probedBy > 0)) {
         allowance.waiting(lane(CAPTURE).waiting.stream().mapToLong(it -> it.bytes).sum());
+        long carried = congestion.carriedWithin(leastPatienceNanos, now);
+        long allowed = allowance.bytes(now, carried);
+        long largest = Math.max(allowed, carried);
+        // Twice the patience is an epoch, and a block may pass the size that it was cut to.
+        Predicate<Upload> fits = upload -> upload.bytes / 2 <= largest;
         start(
             lane(CAPTURE),
             congestion.captures(),
-            allowance.bytes(now),
-            upload -> !awaitsSlowCommit(upload.session));
-        start(lane(CAPTURE), 1, upload -> upload.session.pipeline.equals(brisk));
+            allowed,
+            upload -> fits.test(upload) && !awaitsSlowCommit(upload.session));
+        start(lane(CAPTURE), 1, upload -> fits.test(upload) && upload.session.pipeline.equals(brisk));
       }
     }
     sizeLogs(now);
@@ -436,7 +460,7 @@ public final class UploadQueue implements AutoCloseable {
   private void giveWay(long now) {
     List<Upload> slow =
         lane(CAPTURE).running.stream().filter(it -> !it.abort.wanted() && it.isSlow(now)).toList();
-    if (slow.isEmpty() || capturesUrgent.getAsBoolean()) {
+    if (slow.isEmpty()) {
       return;
     }
     List<Session> late =
@@ -449,10 +473,11 @@ public final class UploadQueue implements AutoCloseable {
     // A commit may be late for any reason, so it costs the node's captures only once.
     for (Session session : late) {
       session.lateAt = null;
-      session.slow = true;
+      session.slowestNanos = Math.max(session.slowestNanos, now - slow.getFirst().startedAt);
     }
     if (!late.isEmpty()) {
       brisk = null;
+      abortedSinceProbe = true;
       allowance.aborted();
       congestion.capturesAborted(slow.getFirst().bytes, slow.getFirst().startedAt, now);
       slow.forEach(upload -> upload.abort.now());
@@ -461,7 +486,7 @@ public final class UploadQueue implements AutoCloseable {
 
   private boolean awaitsSlowCommit(Session of) {
     return committing.stream()
-        .anyMatch(other -> (other.slow || other.slowBefore) && other.pipeline.equals(of.pipeline));
+        .anyMatch(other -> other.wasSlow() && other.pipeline.equals(of.pipeline));
   }
 
   private boolean overdue(Lane lane, long now) {
@@ -563,22 +588,59 @@ public final class UploadQueue implements AutoCloseable {
   private synchronized void landed(Upload upload, long start) {
     long now = clock.getAsLong();
     congestion.landed(upload.bytes, start, now, lane(CAPTURE).running.size());
+    allowance.requestsTake(congestion.requestNanos());
     if (upload.priority == CAPTURE) {
       congestion.captureLanded();
       allowance.landed(upload.bytes, start, now);
-      if (running.stream().anyMatch(it -> now - start > it.allowedNanos())) {
+      if (congestion.slow(upload.bytes, now - start) && running.stream().anyMatch(it -> now - start > it.allowedNanos())) {
         congestion.captureCrawled(upload.bytes, start, now);
       }
-      brisk = now - start < BRISK_NANOS ? upload.session.pipeline : null;
+      brisk = now - start < Congestion.BRISK_NANOS ? upload.session.pipeline : null;
     }
     if ((upload.priority == CHECKPOINT || upload.priority == OUTPUT)
-        && now - upload.queuedAt > Congestion.GRACE_NANOS) {
-      upload.session.slow = true;
+        && now - upload.queuedAt > congestion.graceNanos()) {
+      upload.session.slowestNanos = Math.max(upload.session.slowestNanos, now - upload.queuedAt);
       slowAt = now;
     }
+    probeIfInDoubt(upload, now - start, now);
     // Small objects would only slow a store whose time goes on each call.
     boolean contended = isContended() && !capturesUrgent.getAsBoolean();
     briefBytes = contended ? congestion.briefBytes() : Long.MAX_VALUE;
+  }
+
+  /** After a slow log or an abort, once none of this node's logs can be in a probe's way. */
+  private void probeIfInDoubt(Upload landed, long nanos, long now) {
+    boolean slowLog = landed.priority == CAPTURE && congestion.slow(landed.bytes, nanos);
+    boolean alone = lane(CAPTURE).running.stream().allMatch(landed::equals);
+    if ((slowLog || abortedSinceProbe) && alone && probedBy == null && !closed) {
+      abortedSinceProbe = false;
+      probedBy = now + 2 * Math.min(nanos, LONGEST_PROBE_NANOS);
+      threads.execute(() -> probe(landed.name, nanos));
+    }
+  }
+
+  private long timeOneByte(String name) throws IOException {
+    long start = clock.getAsLong();
+    store.read(name, 0, ByteBuffer.allocate(1));
+    return clock.getAsLong() - start;
+  }
+
+  /** Reads one byte of an upload, to tell a store that answers late from a link that is narrow. */
+  private void probe(String name, long uploadNanos) {
+    long took = 0;
+    try {
+      // The first may have waited behind other nodes' logs.
+      long first = timeOneByte(name);
+      took = Math.min(first, timeOneByte(name));
+    } catch (IOException _) {
+      // Then the link is taken to be narrow.
+    } finally {
+      synchronized (this) {
+        probedBy = null;
+        congestion.probed(took, uploadNanos, clock.getAsLong());
+        dispatch();
+      }
+    }
   }
 
   private synchronized void failed(Upload upload, IOException e) {

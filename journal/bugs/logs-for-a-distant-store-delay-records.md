@@ -1,0 +1,26 @@
+# Logs for a distant store delay records
+
+**Open,** with [a case](../../faults/known/links/logs-for-a-distant-store-delay-records.sh). `LogAllowanceTest.logsInFlightShouldBeWhatANarrowLinkDrainsInTwoEpochs` is expected to fail.
+
+**Found by** an independent reader, a model. The known issues had called it a limit of the design, since no sender can bound the delay and record everything. But the promise allows gaps, and forbids the delay.
+
+**How it shows.** A node logs 6 MB/s to a store that answers after 300 ms, with 2 s epochs. The link narrows to 200 kB/s, and serves what it has accepted in order. Output pauses for 24 s, against 3 s with no capture.
+
+**Cause.** `LogAllowance` rises above what is safe in order to keep up. Here that needs at least 1.8 MB in flight, which is 9 s of the narrow link. Objects that hold 20 ms of logs can pass what is safe on a near store too.
+
+| Option | Longest pause | On the healthy store |
+|---|---|---|
+| As it is | 24 s | No gap |
+| No headroom | Over 9 s, computed | Never catches up after a checkpoint |
+| Only the safe 128 KiB | Under 4 s, computed | Carries 7% of the logs, so most epochs become gaps |
+
+Only the last keeps the promise, and it gives up recording on a store under no pressure, which the promise of gaps does not cover either. We did not take it. A mend needs checkpoints that overtake logs in the network, or a setting for the link's lowest rate. Neither was tried.
+
+**What was mended.** Once a node has aborted logs, it knows that the link is narrow, and yet it sent objects that had been cut for the wide one, and let its allowance grow again.
+It now keeps in flight only what is safe, or what the link has just carried in half an epoch. An object of over twice that waits while smaller ones pass. That ends when an upload shows that the link is wide, or the node stops, and at the latest two minutes after the abort, so a large object can still delay records that often.
+`UploadQueueTest.aLogThatWasCutForAWideLinkWaitsUntilTheLinkIsWideAgain` failed before that.
+
+The case does not show this gain, since its objects take only about an epoch each. Its pauses were 24, 2, 2, 2, 4, 4, 3 and 3 s before. They were 24, 2, 2, 2, 6, 4, 4 and 3 s with large objects held back, which is why the allowance is now held down too.
+[The earlier case](accepted-logs-delay-records.md) still passes, with 4.2 s against 3.0.
+
+**Cost.** On a narrow link, captures with large objects stay pending for longer.
