@@ -169,7 +169,10 @@ final class Congestion {
   /** What a link that has narrowed carries in so long. There is no limit if it may be wide. */
   long carriedWithin(long nanos, long now) {
     boolean narrow =
-        wary && toldNanos > requestNanos + BRISK_NANOS && now - toldAt < LONGEST_HOLD_NANOS && now - abortedAt < WARY_NANOS;
+        wary
+            && toldNanos > requestNanos + BRISK_NANOS
+            && now - toldAt < LONGEST_HOLD_NANOS
+            && now - abortedAt < WARY_NANOS;
     return narrow && !leaving ? (long) (nanos / toldNanosPerByte) : Long.MAX_VALUE;
   }
 

@@ -120,7 +120,10 @@ public final class UploadQueue implements AutoCloseable {
     this(store, () -> false);
   }
 
-  /** While {@code capturesUrgent}, captures wait for no checkpoint that is on time. It must take no lock. */
+  /**
+   * While {@code capturesUrgent}, captures wait for no checkpoint that is on time. It must take no
+   * lock.
+   */
   public UploadQueue(Store store, BooleanSupplier capturesUrgent) {
     this(store, capturesUrgent, System::nanoTime);
   }
@@ -335,7 +338,8 @@ public final class UploadQueue implements AutoCloseable {
         .min(Comparator.comparingLong(it -> it.epochNanos))
         .ifPresent(shortest -> {
           leastPatienceNanos = shortest.patienceNanos;
-          allowance.protect(shortest.epochNanos, running.stream().mapToDouble(it -> it.bytesANano).sum());
+          allowance.protect(
+              shortest.epochNanos, running.stream().mapToDouble(it -> it.bytesANano).sum());
         });
     sizeLogs(clock.getAsLong());
   }
@@ -428,7 +432,8 @@ public final class UploadQueue implements AutoCloseable {
             congestion.captures(),
             allowed,
             upload -> fits.test(upload) && !awaitsSlowCommit(upload.session));
-        start(lane(CAPTURE), 1, upload -> fits.test(upload) && upload.session.pipeline.equals(brisk));
+        start(
+            lane(CAPTURE), 1, upload -> fits.test(upload) && upload.session.pipeline.equals(brisk));
       }
     }
     sizeLogs(now);
@@ -592,7 +597,8 @@ public final class UploadQueue implements AutoCloseable {
     if (upload.priority == CAPTURE) {
       congestion.captureLanded();
       allowance.landed(upload.bytes, start, now);
-      if (congestion.slow(upload.bytes, now - start) && running.stream().anyMatch(it -> now - start > it.allowedNanos())) {
+      if (congestion.slow(upload.bytes, now - start)
+          && running.stream().anyMatch(it -> now - start > it.allowedNanos())) {
         congestion.captureCrawled(upload.bytes, start, now);
       }
       brisk = now - start < Congestion.BRISK_NANOS ? upload.session.pipeline : null;

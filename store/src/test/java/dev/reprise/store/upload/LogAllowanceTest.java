@@ -29,7 +29,15 @@ class LogAllowanceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20000, 50", "300000, 5", "300000, 100", "5000, 400", "1000, 800", "1000, 950", "1000, 1500"})
+  @CsvSource({
+    "20000, 50",
+    "300000, 5",
+    "300000, 100",
+    "5000, 400",
+    "1000, 800",
+    "1000, 950",
+    "1000, 1500"
+  })
   void aDistantStoreGetsWhatKeepsUpAndNoMore(long bytesAMilli, long requestMillis) {
     record(bytesAMilli, requestMillis);
 
@@ -45,7 +53,8 @@ class LogAllowanceTest {
   void logsInFlightShouldBeWhatANarrowLinkDrainsInTwoEpochs() {
     record(20_000, 50);
 
-    assertThatThrownBy(() -> assertThat(mostInFlight).isLessThanOrEqualTo(2 * LogAllowance.LEAST_BYTES))
+    assertThatThrownBy(
+            () -> assertThat(mostInFlight).isLessThanOrEqualTo(2 * LogAllowance.LEAST_BYTES))
         .isInstanceOf(AssertionError.class);
   }
 

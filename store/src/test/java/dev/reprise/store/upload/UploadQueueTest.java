@@ -376,8 +376,7 @@ class UploadQueueTest {
   }
 
   /** Has an upload take so long, and waits until nothing is under way. */
-  private void checkpoint(UploadQueue.Session of, int bytes, long millis)
-      throws Exception {
+  private void checkpoint(UploadQueue.Session of, int bytes, long millis) throws Exception {
     var upload = of.put(CHECKPOINT, "state", ByteBuffer.allocate(bytes));
     Write write = writes.take();
     pass(millis);
