@@ -7,6 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +130,36 @@ class SqlIT {
     Path output = Files.createDirectory(dir.resolve("o"));
     assertThat(shell.run("sql", "-e", script).exitedWith(4).err()).contains("has several rows");
     assertThat(output).isDirectoryNotContaining(it -> !it.getFileName().toString().startsWith("."));
+  }
+
+  @Test
+  void anAvroTableHeedsDebeziumsUnitsAndReadsATimeAsItsCount() throws Exception {
+    Schema schema =
+        new Schema.Parser()
+            .parse(
+                """
+                {"type": "record", "name": "r", "fields": [
+                  {"name": "a", "type": {"type": "long", "connect.name": "io.debezium.time.MicroTimestamp"}},
+                  {"name": "b", "type": {"type": "long", "connect.name": "io.debezium.time.NanoTimestamp"}},
+                  {"name": "c", "type": {"type": "long", "connect.name": "io.debezium.time.Timestamp"}},
+                  {"name": "d", "type": {"type": "long", "logicalType": "timestamp-micros"}}]}
+                """);
+    var row = new GenericData.Record(schema);
+    schema.getFields().forEach(it -> row.put(it.pos(), 2_000_000L));
+    try (var file = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
+      file.create(schema, Files.createDirectory(dir.resolve("t")).resolve("a.avro").toFile())
+          .append(row);
+    }
+    String script =
+        """
+        CREATE TABLE t (a TIMESTAMP(3), b TIMESTAMP(3), c TIMESTAMP(3), d BIGINT)
+          WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'avro');
+        SELECT * FROM t
+        """;
+    assertThat(shell.ok("sql", "--final", "-e", script).out())
+        .isEqualTo(
+            "[1970-01-01 00:00:02.000, 1970-01-01 00:00:00.002, 1970-01-01 00:33:20.000,"
+                + " 2000000]\n");
   }
 
   /** The rows have no watermark, and most of them come after the table has ended. */

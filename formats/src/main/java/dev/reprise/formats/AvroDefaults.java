@@ -100,7 +100,7 @@ final class AvroDefaults {
     }
     String given = written.getProp("logicalType");
     if (given == null) {
-      return kind.matches("date|.*-millis") ? own : written;
+      return !ForeignUnits.hasUnit(written) && kind.matches("date|.*-millis") ? own : written;
     } else if (!kind.contains("timestamp-") || !given.contains("timestamp-")) {
       return written;
     }

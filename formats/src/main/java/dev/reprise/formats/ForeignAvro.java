@@ -168,6 +168,8 @@ final class ForeignAvro {
     Schema own = defaults.declared(wanted);
     if (own != null && ForeignUnits.NUMBERS.contains(wanted.kind()) && ForeignUnits.isTime(own)) {
       return ForeignUnits.otherThanOwn(written, own, field);
+    } else if (defaults.ofTable) {
+      return null; // SQL never takes a bare number for a time.
     }
     String misreading = oldRules ? null : ForeignUnits.misreading(written, wanted, field);
     return misreading == null && Rule.DECODING.isIn(rules)
