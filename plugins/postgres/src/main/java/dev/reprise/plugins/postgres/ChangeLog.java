@@ -32,7 +32,7 @@ final class ChangeLog {
   private final ExpectedColumns expected;
   private ChangePosition position;
   private @Nullable ChangeJson json;
-  private @Nullable String unreadable;
+  private @Nullable LoggedColumns logged;
 
   private boolean inTransaction;
   private Landmark commit;
@@ -197,9 +197,8 @@ final class ChangeLog {
       types.add(Integer.toUnsignedLong(message.getInt()));
       message.getInt();
     }
-    List<String> given = new ArrayList<>(names);
-    unreadable = expected.rename(given, table, control);
-    json = new ChangeJson(control, table, given, types);
+    logged = new LoggedColumns(names, types, expected.names(), table, control);
+    json = new ChangeJson(control, table, logged.names(), types);
     if (!repeated && !isAllCopied() && changes >= position.skip()) {
       List<String> columns =
           IntStream.range(0, names.size())
@@ -234,9 +233,8 @@ final class ChangeLog {
     before = wasCopied(before) ? null : before;
     after = wasCopied(after) ? null : after;
     if (before != null || after != null) {
-      if (unreadable != null) {
-        throw new IllegalArgumentException(unreadable);
-      }
+      requireNonNull(logged).check(before);
+      logged.check(after);
       char operation = before == null ? 'c' : after == null ? 'd' : 'u';
       add(
           requireNonNull(json)

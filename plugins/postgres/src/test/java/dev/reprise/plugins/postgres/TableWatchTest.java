@@ -192,4 +192,48 @@ class TableWatchTest extends FollowedTable {
       assertThat(changes.getLast().at("/after/w").asInt()).isEqualTo(value);
     }
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          | RENAME a TO c; RENAME b TO a | c a | 20 25
+          | RENAME a TO c; RENAME b TO a; ADD d int | a c d |
+          | RENAME a TO c; RENAME b TO a; RENAME c TO b | a b | 25 20
+          | DROP a; RENAME b TO c | c | 25
+          | DROP a; ADD c int | b c |
+          | DROP a; RENAME wide TO a | a b | 20 25
+          | DROP a; RENAME twin TO a | a b | 20 25
+          | RENAME a TO c; RENAME b TO a | a |
+          | DROP a; RENAME b TO a | a |
+          g int GENERATED ALWAYS AS (id) STORED, | ALTER g DROP EXPRESSION | a b | 20 25
+          g int GENERATED ALWAYS AS (id) STORED, | ALTER g DROP EXPRESSION | a b g |
+          x int, g int GENERATED ALWAYS AS (id) STORED, | DROP x; ALTER g DROP EXPRESSION | g |
+          """)
+  void aBacklogNeverGivesAValueToAColumnThatTookItsNameOrPlace(
+      String first, String migration, String read, String values) throws Exception {
+    sql(
+        """
+        CREATE TABLE # (id int PRIMARY KEY, %s a int, b int, wide bigint, twin int);
+        ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO # (id) VALUES (1)
+        """
+            .formatted(first == null ? "" : first));
+    open(Cursor.START);
+    catchUp();
+    close();
+    sql(
+        "INSERT INTO # (id, a, b, twin) VALUES (2, 20, 25, 20)"
+            + ("; " + migration).replace(";", "; ALTER TABLE #"));
+    options.put("altered", "ignore");
+    expected = List.of(read.split(" "));
+    open(reader.cursor());
+    if (values == null) {
+      assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("nothing shows");
+    } else {
+      readUpTo(2);
+      assertThat(expected.stream().map(it -> "" + changes.getLast().at("/after/" + it).asInt()))
+          .containsExactly(values.split(" "));
+    }
+  }
 }

@@ -1,0 +1,118 @@
+package dev.reprise.plugins.postgres;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the columns that a pipeline reads in changes that may be older than a migration. Those have
+ * each column's name at the time, and leave out any that was generated, dropped or not yet added.
+ */
+final class LoggedColumns {
+  /** The places of the column that had a name, and of the one that has it now. */
+  private record Namesakes(int former, int present) {}
+
+  private final List<String> inLog;
+  private final List<String> expected;
+  private final Map<Integer, String> found = new HashMap<>();
+  private final List<Namesakes> doubts = new ArrayList<>();
+  private @Nullable String lost;
+
+  LoggedColumns(
+      List<String> inLog,
+      List<Long> types,
+      List<String> expected,
+      PostgresTable table,
+      Connection connection)
+      throws SQLException {
+    this.inLog = inLog;
+    this.expected = expected;
+    List<String> all = ExpectedColumns.logged(table);
+    List<String> places =
+        Sql.texts(
+            connection,
+            "SELECT CASE WHEN attisdropped THEN '' ELSE attname END FROM pg_attribute WHERE"
+                + " attrelid = ?::oid AND attnum > 0 AND attgenerated = '' ORDER BY attnum",
+            table.oid());
+    boolean noneIsLeftOut =
+        places.size() == inLog.size()
+            && places.stream().filter(it -> !it.isEmpty()).toList().equals(all);
+    for (String column : expected) {
+      if (noneIsLeftOut) {
+        findByPlace(column, places, types);
+      } else if (inLog.contains(column)) {
+        take(inLog.indexOf(column), column);
+      } else {
+        findNew(column, all, places);
+      }
+    }
+  }
+
+  /**
+   * A pipeline that reads a name which has changed hands may be written for either column, unless
+   * it reads both. One of another type is taken to have replaced the former, with its values.
+   */
+  private void findByPlace(String column, List<String> places, List<Long> types) {
+    int former = inLog.indexOf(column);
+    int present = places.indexOf(column);
+    if (former < 0 || expected.contains(places.get(former))) {
+      take(present, column);
+      return;
+    }
+    take(former, column);
+    if (types.get(former).equals(types.get(present))) {
+      doubts.add(new Namesakes(former, present));
+    }
+  }
+
+  /** It was renamed, added, or made plain. Only the last, or a drop, moves the later columns. */
+  private void findNew(String column, List<String> all, List<String> places) {
+    int place = all.indexOf(column);
+    if (places.stream().limit(place + 1).anyMatch(String::isEmpty)) {
+      if (!all.subList(0, place).containsAll(inLog)) {
+        lost = column;
+      }
+    } else if (place < inLog.size()) {
+      if (all.contains(inLog.get(place))) {
+        lost = column;
+      } else {
+        take(place, column);
+      }
+    }
+  }
+
+  private void take(int place, String column) {
+    if (found.putIfAbsent(place, column) != null) {
+      lost = column;
+    }
+  }
+
+  /** The names under which the pipeline gets the values. */
+  List<String> names() {
+    List<String> names = new ArrayList<>(inLog);
+    names.replaceAll(it -> expected.contains(it) ? "former " + it : it);
+    found.forEach(names::set);
+    return names;
+  }
+
+  /** Throws unless the expected columns' values in this row are known. */
+  void check(@Nullable List<@Nullable String> row) {
+    if (lost != null) {
+      throw new IllegalArgumentException(
+          "the next changes have the columns %s, and nothing shows whether one of those is '%s'. Read them with a version that does not use it, or rename it back"
+              .formatted(inLog, lost));
+    }
+    for (Namesakes doubt : doubts) {
+      if (row != null && !Objects.equals(row.get(doubt.former), row.get(doubt.present))) {
+        throw new IllegalArgumentException(
+            "the next change is from before '%s' took the name of '%s', and nothing shows which of the two the pipeline means. Give the columns their old names until it has caught up"
+                .formatted(inLog.get(doubt.present), inLog.get(doubt.former)));
+      }
+    }
+  }
+}
