@@ -28,8 +28,8 @@ One CSV sample was read in 63 forms, and one of JSON in 50, each with and withou
 
 | Form | Result |
 |---|---|
-| CSV with a space after each separator | Text keeps the space. |
-| A CSV row of separators alone | It is a row of NULLs, empty text and `FALSE`. |
-| With the option: a title, a comment, `sep=,` or a code fence in CSV | It is a row of NULLs. |
-| With the option: full-width digits in a CSV decimal | It is NULL. |
-| With the option: JSON with a comma before its closing brace, or a bare `NaN` or `Infinity` | The row is passed over. |
+| CSV with a space after each separator | Text keeps the space, which in CSV is part of its cell. |
+| A CSV row of separators alone | It is a row of NULLs, empty text and `FALSE`. A table writes a row of NULLs so, and must read it back. |
+| With the option: a header, or a title whose words fall in a column of text | It is a row. |
+
+Other titles, full-width digits, and JSON with `NaN` or a last comma were [mended](bugs/title-line-becomes-a-row.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A file may lack a column, and nothing looked for another spelling.
 
-**Fix.** A folder is told which columns its script reads. `RowFile` stops at a file that has one of them only in another case, unless the script reads that too. Fields within a column are not checked.
+**Fix.** A folder is told which columns its script reads. `RowFile` stops at a file that has one of them only in another case, unless the script reads that too. Fields within a column [came later](parquet-field-in-another-case-is-null.md).
 
 **Test.** `ReplacedParquetTest`, which was written with the fix. `reprise sql` gave NULL before it, and the message after.
 

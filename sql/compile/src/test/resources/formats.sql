@@ -233,3 +233,45 @@ SELECT * FROM t;
 -- in: 99/99/9999
 -- in: 2027-01-31 03:00:00 PST
 --> fails: '2027-01-31 03:00:00 PST' is a date or a time in another form than its column's type has; declare the column as STRING, and convert it in the query
+
+CREATE TABLE t (s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+CREATE TABLE o (s STRING) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'raw');
+INSERT INTO o SELECT s FROM t;
+-- in: {"s":"a\ud83d"}
+--> fails: a raw value has half a surrogate pair, which UTF-8 can't hold
+
+CREATE TABLE t (s STRING, n STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s = 'a?' FROM t WHERE n = '[1]';
+-- in: {"s":"a\ud83d","n":[1]}
+--> [FALSE]
+
+CREATE TABLE t (a DOUBLE, d DATE, s STRING, n INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: 2027 sales
+-- in: "Sales, 2027"
+-- in: sep=,
+-- in: ```
+-- in: -1e3
+-- in: NaN
+-- in: x,"2027-01-31"
+-- in: x,y,kept
+--> [-1000.0, null, null, null]
+--> [NaN, null, null, null]
+--> [null, 2027-01-31, null, null]
+--> [null, null, kept, null]
+
+CREATE TABLE t (p DECIMAL(5, 2)) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: １２．５０
+--> fails: '１２．５０' is a number in another form than its column's type has; declare the column as STRING, and convert it in the query
+
+CREATE TABLE t (a INT, x DOUBLE, l ARRAY<INT>) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json', 'json.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: {"a":1,"x":NaN,"l":[NaN]}
+-- in: {"a":2,"x":-Infinity}
+-- in: {"a":3,"l":[1,], }
+-- in: {"a":4,,}
+-- in: {"a":5,
+--> [1, NaN, [NULL]]
+--> [2, -Infinity, null]
+--> [3, null, [1]]

@@ -167,7 +167,7 @@ public interface Source extends Closeable {
 
   /**
    * A jar may have a file in this folder for each input, with the columns that it reads. A zero
-   * byte follows each.
+   * byte follows each. For Parquet, it also has the fields within them, as {@code column.field}.
    */
   String COLUMNS_IN_JAR = "META-INF/reprise/columns/";
 

@@ -147,19 +147,30 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
           }
         });
     schema = new RowSchema(columns, List.of());
-    refuseOtherCase();
+    refuseOtherCase("", columns);
     reader = opened;
     return opened;
   }
 
   /** An old file may lack a column, but one that spells it otherwise would lose its values. */
-  private void refuseOtherCase() throws IOException {
-    for (String wanted : source.expected) {
-      for (Field column : schema.indexOf(wanted) < 0 ? schema.columns() : List.<Field>of()) {
-        if (column.name().equalsIgnoreCase(wanted) && !source.expected.contains(column.name())) {
+  private void refuseOtherCase(String prefix, List<Field> fields) throws IOException {
+    for (Field field : fields) {
+      String path = prefix + field.name();
+      if (source.expected.contains(path)) {
+        RowSchema.Type type = field.type();
+        while (type.name() == TypeName.LIST || type.name() == TypeName.MAP) {
+          type = type.parts().getLast().type();
+        }
+        refuseOtherCase(path + ".", type.parts());
+        continue;
+      }
+      for (String wanted : source.expected) {
+        if (wanted.equalsIgnoreCase(path)
+            && wanted.startsWith(prefix)
+            && fields.stream().noneMatch(it -> wanted.equals(prefix + it.name()))) {
           throw new IOException(
               "%s in %s spells the column %s as %s. Declare it so, or declare both and read them with COALESCE"
-                  .formatted(name, source.folder.url(), wanted, column.name()));
+                  .formatted(name, source.folder.url(), wanted, path));
         }
       }
     }

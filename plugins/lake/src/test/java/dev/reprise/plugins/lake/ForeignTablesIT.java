@@ -1,6 +1,7 @@
 package dev.reprise.plugins.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,20 @@ class ForeignTablesIT {
                 "`a, b` STRING, j STRING, l ARRAY<ROW<s STRING>>, m MAP<STRING, INT>, `raw` BYTES,"
                     + " unused STRING, paid BOOLEAN, mon INT"))
         .containsExactly("[Köln, {\"n\":3}, [(x)], {k=1}, YWI=, TRUE, 8]");
+  }
+
+  @Test
+  void aFieldThatIsReadMayBeAbsentButNotSpeltInAnotherCase() throws Exception {
+    DuckDb.run(
+        "COPY (SELECT {'zipCode': 1, 'n': 2} r, MAP {'k': [{'Id': 3}]} m) TO '%s/a.parquet'"
+            .formatted(Files.createDirectory(dir.resolve("t"))));
+    String columns = "r ROW<zipcode INT, n INT, later INT>, m MAP<STRING, ARRAY<ROW<id INT>>>";
+
+    assertThat(select("t.r.n, t.r.later", columns)).containsExactly("[2, null]");
+    assertThatThrownBy(() -> select("r", columns))
+        .hasMessageContaining("spells the column r.zipcode as r.zipCode");
+    assertThatThrownBy(() -> select("m", columns))
+        .hasMessageContaining("spells the column m.id as m.Id");
   }
 
   @Test

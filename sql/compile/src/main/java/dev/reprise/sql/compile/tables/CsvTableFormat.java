@@ -98,8 +98,13 @@ final class CsvTableFormat implements TableFormat {
 
   @Override
   public String reader(RowClass wire, RelDataType declared) {
-    return "Format.mended(%s, new CsvMender((char) %s, %s, %s))"
-        .formatted(writer(wire), (int) separator, wire.fields().size(), texts.ignoresErrors());
+    long figures =
+        SqlTypes.parts(declared).stream()
+            .takeWhile(it -> SqlTypeUtil.isNumeric(it) || SqlTypeUtil.isDatetime(it))
+            .count();
+    return "Format.mended(%s, new CsvMender((char) %s, %s, %s, %s))"
+        .formatted(
+            writer(wire), (int) separator, wire.fields().size(), figures, texts.ignoresErrors());
   }
 
   @Override

@@ -39,6 +39,11 @@ final class FolderTables implements TableConnector {
   }
 
   @Override
+  public boolean expectsFields(TableOptions options) {
+    return isParquet(options);
+  }
+
+  @Override
   public boolean replacesRows() {
     return false;
   }

@@ -2,8 +2,11 @@ package dev.reprise.sql.compile.tables;
 
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.type.RelDataType;
 
 /** The parts of a row that are read, each as the names of the fields that lead to it. */
 record NeededFields(List<List<String>> paths) {
@@ -38,5 +41,20 @@ record NeededFields(List<List<String>> paths) {
 
   boolean has(String field) {
     return !within(field).paths.isEmpty();
+  }
+
+  /** A field's name, and after a dot that of each needed field within it, at any depth. */
+  Stream<String> names(Field field) {
+    RelDataType type = field.type();
+    while (!type.isStruct() && !SqlTypes.parts(type).isEmpty()) {
+      type = SqlTypes.parts(type).getLast();
+    }
+    NeededFields inner = within(field.name());
+    return Stream.concat(
+        Stream.of(field.name()),
+        (type.isStruct() ? Field.of(type).stream() : Stream.<Field>empty())
+            .filter(it -> inner.has(it.name()))
+            .flatMap(inner::names)
+            .map(it -> field.name() + "." + it));
   }
 }

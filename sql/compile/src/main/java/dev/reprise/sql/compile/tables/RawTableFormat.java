@@ -45,7 +45,9 @@ record RawTableFormat(JavaSource source, CastCode casts) implements TableFormat 
 
   @Override
   public JavaValue encode(JavaValue scalar) {
-    return casts.cast(scalar, BYTES);
+    return SqlTypeUtil.isCharacter(scalar.type())
+        ? source.strict(scalar, it -> JavaValue.notNull("RawBytes.ofText(" + it + ")", BYTES))
+        : casts.cast(scalar, BYTES);
   }
 
   @Override

@@ -37,6 +37,11 @@ interface TableConnector {
     return false;
   }
 
+  /** Whether it is also told the fields within them that are read. */
+  default boolean expectsFields(TableOptions options) {
+    return false;
+  }
+
   /** {@code updates} is whether the query may retract or replace its rows. */
   default String output(Table table, TableOptions options, boolean updates) {
     throw unable(table, options, "written");

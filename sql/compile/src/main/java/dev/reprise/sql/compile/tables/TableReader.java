@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One table as an input, which all of its scans share. */
 public final class TableReader {
@@ -62,7 +63,10 @@ public final class TableReader {
             .distinct()
             .map(table.stored()::get)
             .filter(it -> it.metadataKey() == null)
-            .map(it -> it.name().text())
+            .flatMap(it ->
+                connector.expectsFields(options)
+                    ? NeededFields.by(all).names(new Field(it.name().text(), it.type()))
+                    : Stream.of(it.name().text()))
             .toList();
     String future = options.flag("scan.allow-future-times") ? ".allowFutureTimes()" : "";
     TableUrls.pass(options, "scan.after", order, "after");

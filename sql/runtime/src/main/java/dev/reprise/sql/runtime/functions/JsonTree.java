@@ -15,6 +15,7 @@ public final class JsonTree {
   private static final Pattern ATOM =
       Pattern.compile(
           "true|false|null|-?(?:0|[1-9]\\d{0,999})(?:\\.\\d{1,1000})?(?:[eE][+-]?\\d{1,9})?");
+  private static final Pattern NOT_FINITE = Pattern.compile("NaN|-?Infinity");
   private static final String ESCAPED = "\"\\\b\f\n\r\t";
   private static final String ESCAPES = "\"\\bfnrt";
   private static final int MAX_DEPTH = 250;
@@ -33,9 +34,11 @@ public final class JsonTree {
   }
 
   private final String text;
+  private final boolean lenient;
   private int at;
 
-  private JsonTree(String text) {
+  private JsonTree(String text, boolean lenient) {
+    this.lenient = lenient;
     this.text = text;
   }
 
@@ -45,7 +48,15 @@ public final class JsonTree {
    * @throws IllegalArgumentException if the text is anything else
    */
   public static @Nullable Object parse(String text) {
-    var in = new JsonTree(text);
+    return parse(text, false);
+  }
+
+  /**
+   * With {@code lenient}, a comma may follow the last item, and a bare {@code NaN} or {@code
+   * Infinity} is read as that string.
+   */
+  public static @Nullable Object parse(String text, boolean lenient) {
+    var in = new JsonTree(text, lenient);
     Object value = in.root();
     check(text.substring(in.at).isBlank());
     return value;
@@ -53,7 +64,7 @@ public final class JsonTree {
 
   /** As {@link #parse}, but like Flink's functions it ignores what follows the value. */
   public static @Nullable Object parseFirst(String text) {
-    var in = new JsonTree(text);
+    var in = new JsonTree(text, false);
     Object value = in.root();
     boolean closed = value != null && !(value instanceof Atom);
     check(closed || in.at == text.length() || Character.isWhitespace(text.charAt(in.at)));
@@ -134,7 +145,11 @@ public final class JsonTree {
       return restOfString();
     }
     Matcher atom = ATOM.matcher(text).region(at, text.length());
-    check(atom.lookingAt());
+    if (!atom.lookingAt()) {
+      check(lenient && atom.usePattern(NOT_FINITE).lookingAt());
+      at = atom.end();
+      return atom.group();
+    }
     at = atom.end();
     return atom.group().equals("null") ? null : new Atom(atom.group());
   }
@@ -157,7 +172,7 @@ public final class JsonTree {
   private boolean hasMore(char closing) {
     boolean more = take(',');
     check(more || take(closing));
-    return more;
+    return more && !(lenient && take(closing));
   }
 
   /** Skips white space, and then this character if it is next. */

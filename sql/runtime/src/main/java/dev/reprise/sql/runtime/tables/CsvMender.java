@@ -4,17 +4,26 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a row that ends with the separator. With {@code ignoring}, it also fills up a row that has
  * too few cells, and passes over any other bad one. What may be several rows is left for the parser
  * to refuse.
+ *
+ * @param figures how many of the first columns are numbers, dates or times
  */
-public record CsvMender(char separator, int columns, boolean ignoring)
+public record CsvMender(char separator, int columns, int figures, boolean ignoring)
     implements Function<byte[], byte @Nullable []> {
   /** The text of a cell that a row lacked. */
   static final String MISSING = "\0missing";
+
+  /** It has every number, date and time that a cell can give. */
+  private static final Pattern FIGURE =
+      Pattern.compile(
+          "[\\s\"+.-]*(\\p{Nd}[\\P{L}\\p{XDigit}xptz]*|(NaN|Infinity)[\\s\"]*)",
+          Pattern.CASE_INSENSITIVE);
 
   /** A cell's text, or null if its row lacked it. */
   public static @Nullable String cell(String text) {
@@ -34,7 +43,9 @@ public record CsvMender(char separator, int columns, boolean ignoring)
     int cells = 1;
     boolean inQuotes = false;
     boolean sound = true;
-    for (int at = 0, start = 0; at < row.length(); at++) {
+    boolean valued = false;
+    int start = 0;
+    for (int at = 0; at < row.length(); at++) {
       char each = row.charAt(at);
       boolean quoted = row.charAt(start) == '"';
       if (quoted && each == '"') {
@@ -42,6 +53,7 @@ public record CsvMender(char separator, int columns, boolean ignoring)
       } else if (!inQuotes && (each == '\r' || each == '\n')) {
         return bytes;
       } else if (!inQuotes && each == separator) {
+        valued = valued || givesValue(cells, row.substring(start, at));
         cells++;
         start = at + 1;
       } else if (!inQuotes && quoted) {
@@ -49,13 +61,14 @@ public record CsvMender(char separator, int columns, boolean ignoring)
       }
     }
     sound &= !inQuotes;
+    valued = valued || givesValue(cells, row.substring(start));
     if (sound && cells == columns + 1 && row.charAt(row.length() - 1) == separator) {
       return row.substring(0, row.length() - 1).getBytes(ISO_8859_1);
     }
     if (!sound || cells != columns) {
       refuseOtherSeparators(row);
     }
-    if (ignoring && sound && cells < columns && endsWithinACharacter(row)) {
+    if (ignoring && sound && cells < columns && (!valued || endsWithinACharacter(row))) {
       return null;
     } else if (ignoring && sound && cells <= columns) {
       return (row + (separator + MISSING).repeat(columns - cells)).getBytes(ISO_8859_1);
@@ -76,6 +89,12 @@ public record CsvMender(char separator, int columns, boolean ignoring)
                 .formatted(other == '\t' ? "\\t" : other));
       }
     }
+  }
+
+  /** A short line in which no cell does is a title or a comment. The first cell's number is 1. */
+  private boolean givesValue(int number, String cell) {
+    return number > figures
+        || FIGURE.matcher(new String(cell.getBytes(ISO_8859_1), UTF_8)).matches();
   }
 
   private static boolean endsWithinACharacter(String row) {

@@ -33,7 +33,7 @@ public interface JsonMender {
       }
       String text = decoded(bytes);
       try {
-        return JsonTree.print(mend(requireNonNull(JsonTree.parse(text)), how)).getBytes(UTF_8);
+        return encoded(JsonTree.print(mend(requireNonNull(JsonTree.parse(text, ignoring)), how)));
       } catch (Misdeclared e) {
         throw e;
       } catch (RuntimeException _) {
@@ -45,6 +45,20 @@ public interface JsonMender {
   /** An object that is not closed is bad in any encoding, and may end within a character. */
   private static boolean isCutShort(byte[] bytes) {
     return new String(bytes, UTF_8).strip().matches("\\{[^\\x00\\r\uFFFD]*\uFFFD");
+  }
+
+  /** Half a surrogate pair stays an escape, since UTF-8 can't hold it. */
+  private static byte[] encoded(String json) {
+    var text = new StringBuilder(json.length());
+    json.codePoints()
+        .forEach(it -> {
+          if (Character.getType(it) == Character.SURROGATE) {
+            text.append("\\u").append(Integer.toHexString(it));
+          } else {
+            text.appendCodePoint(it);
+          }
+        });
+    return text.toString().getBytes(UTF_8);
   }
 
   private static String decoded(byte[] bytes) {

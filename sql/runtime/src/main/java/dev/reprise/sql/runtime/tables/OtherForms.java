@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.tables;
 
+import java.text.Normalizer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ public final class OtherForms {
   /** Returns the date or time that was read from a text. If none was, the text must be damaged. */
   public static <T> @Nullable T time(@Nullable T read, String text) {
     if (read == null
-        && TIME.matcher(text.strip()).matches()
+        && TIME.matcher(plain(text)).matches()
         && !NO_SUCH_DAY.matcher(text.strip()).matches()) {
       throw refusal(text, "a date or a time");
     }
@@ -48,11 +49,16 @@ public final class OtherForms {
   /** The same for a number. */
   public static <T> @Nullable T number(@Nullable T read, String text) {
     if (read == null
-        && NUMBER.matcher(text.strip()).matches()
+        && NUMBER.matcher(plain(text)).matches()
         && !PLAIN_NUMBER.matcher(text.strip()).matches()) {
       throw refusal(text, "a number");
     }
     return read;
+  }
+
+  /** The text with plain digits and signs in place of full-width ones. */
+  private static String plain(String text) {
+    return Normalizer.normalize(text, Normalizer.Form.NFKC).strip();
   }
 
   private static Misdeclared refusal(String text, String kind) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MendersTest {
   private static final JsonMender ROW = JsonMender.row(List.of("s"), JsonMender.text(false));
-  private static final CsvMender CSV = new CsvMender(',', 3, true);
+  private static final CsvMender CSV = new CsvMender(',', 3, 1, true);
 
   private static String mended(Function<byte[], byte[]> mender, String record) {
     byte[] bytes = mender.apply(record.getBytes(UTF_8));
@@ -45,7 +45,7 @@ class MendersTest {
   @Test
   void csvIsCutIntoCellsAsTheParserCutsIt() {
     assertThat(mended(CSV, "1,a,2,")).isEqualTo("1,a,2");
-    assertThat(mended(new CsvMender(',', 3, false), "1,a,2,\r")).isEqualTo("1,a,2");
+    assertThat(mended(new CsvMender(',', 3, 1, false), "1,a,2,\r")).isEqualTo("1,a,2");
     assertThat(mended(CSV, "1,5\" disk")).isEqualTo("1,5\" disk," + CsvMender.MISSING);
     assertThat(mended(CSV, "\uFEFF\"a,\"\"\r\",ö"))
         .isEqualTo("\"a,\"\"\r\",ö," + CsvMender.MISSING);
