@@ -4,10 +4,13 @@ import dev.reprise.connect.OutputUrl;
 import dev.reprise.store.Store;
 import dev.reprise.store.backup.RestoreSigns;
 import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * Refuses to submit again a pipeline that a restored store has lost, into a place where it wrote.
@@ -44,14 +47,24 @@ final class LostNamesake {
       String url)
       throws IOException {
     OutputUrl to = OutputUrl.parse(url);
+    if (to.makesFiles() || to.atOnce()) {
+      return false;
+    }
+    Function<String, MarkSurvey> about =
+        it -> new MarkSurvey(next.name(), next.code(), output, url, it);
+    String namesakes = Ancestry.namesakesOf(next);
     try {
-      return !to.makesFiles()
-          && !to.atOnce()
-          && client
-              .marks(
-                  new MarkSurvey(next.name(), next.code(), output, url, Ancestry.namesakesOf(next)))
-              .stream()
-              .anyMatch(it -> it.stamp().attempt() > earlier.attempt());
+      List<Footprint> marks = client.marks(about.apply(namesakes));
+      if (marks.isEmpty()) { // Release 0.5.0 left marks only under ids that the store has lost.
+        marks =
+            client.marks(about.apply(Ancestry.EVERY_FAMILY)).stream()
+                .filter(it ->
+                    it.stamp().hasOutput()
+                        && it.stamp().pipeline().equals(next.name())
+                        && Ancestry.isAmong(it.stamp().family(), namesakes))
+                .toList();
+      }
+      return marks.stream().anyMatch(it -> it.stamp().attempt() > earlier.attempt());
     } catch (IOException e) {
       if (RestoreSigns.everShown(store)) {
         throw e;

@@ -68,9 +68,7 @@ public final class Restorer {
       // epoch.
       Footprint.ofUnknownCommit(store, before).report(store, name);
     }
-    if (!before.pedigree().isCopyAt(StoreHome.of(store))) { // No node may have known as it started.
-      new Keyring(store).suspendIfRestored(true);
-    }
+    renewKeys(before);
     Map<String, String> inputs = new TreeMap<>(choice.inputs());
     if (!choice.moved() && !before.ended() && !before.drained() && StoreCopy.isSetApart(store)) {
       // As a fork does, it leaves a consumer group to the original.
@@ -107,6 +105,19 @@ public final class Restorer {
               .run());
     }
     return release(name, choice, choice.outputs().keySet());
+  }
+
+  /** No node may have known of the restore as it started. */
+  private void renewKeys(History waiting) throws IOException {
+    var keyring = new Keyring(store);
+    if (waiting.pedigree().isCopyAt(StoreHome.of(store)) && keyring.knowsItsHome()) {
+      return;
+    }
+    keyring.suspendIfRestored(true);
+    if (keyring.isSecretDue()) {
+      keyring.changeSecretIfDue();
+      var _ = client.greetEveryNode(); // One that is silent learns of it from the others.
+    }
   }
 
   private PipelineStatus release(String name, RestoreChoice choice, Collection<String> redirected)

@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import dev.reprise.connect.rewind.RewindTerms;
 import dev.reprise.connect.rewind.SavedTable;
+import dev.reprise.connect.sink.OpenRewind;
 import dev.reprise.store.Checked;
 import dev.reprise.store.NotPermitted;
 import dev.reprise.store.Store;
@@ -135,7 +136,7 @@ final class TableRewind {
           new RewindTerms(
               hasLost() ? 0 : undoneUntil,
               choice.mode() == TableChoice.Mode.REWIND,
-              RewindTerms.standingOf(store, next),
+              OpenRewind.standingOf(store, next),
               mark);
       var call =
           new TableCall(

@@ -27,7 +27,8 @@ record KafkaMarks(Topics topics, String prefix, TopicPartition partition) implem
     return marks;
   }
 
-  List<String> ofEveryFamily() throws IOException {
+  @Override
+  public List<String> ofEveryFamily() throws IOException {
     List<String> groups = topics.groups().stream().filter(it -> it.contains("-mark-")).toList();
     return topics.offsetsIn(partition, groups).stream()
         .map(OffsetAndMetadata::metadata)

@@ -86,6 +86,11 @@ public interface Sink extends Closeable {
     /** The last mark of each of the family's writers. */
     List<String> read(String family) throws IOException;
 
+    /** The marks of every family, or none if the place can't list them. */
+    default List<String> ofEveryFamily() throws IOException {
+      return List.of();
+    }
+
     /** Replaces the writer's mark, and returns once that is durable. A mark is under 1 KiB. */
     void write(String family, String writer, String mark) throws IOException;
   }

@@ -70,6 +70,11 @@ public final class ControlPlane {
     drain = new Drain(context, this::work);
   }
 
+  /** Whether it has found a controller that works on its own store. */
+  public boolean hasJoined() {
+    return joining.done();
+  }
+
   /** Joins the cluster. The node must be listening by now. */
   public void start() {
     tick();

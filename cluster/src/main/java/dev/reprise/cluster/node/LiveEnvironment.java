@@ -10,6 +10,7 @@ import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
 import dev.reprise.host.Threads;
 import dev.reprise.protocol.Checkup;
+import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Farewell;
@@ -140,6 +141,26 @@ final class LiveEnvironment implements Environment, Transport.Listener {
       plane.start();
     });
     return self;
+  }
+
+  /** Once the node has joined, it replaces a secret that a restore has brought back. */
+  void renewSecret(Keyring keyring) {
+    if (keyring.isSecretDue()) {
+      Runnable again = () -> schedule(Context.BEAT_MILLIS, () -> renewSecret(keyring));
+      tell(plane -> {
+        if (plane.hasJoined()) {
+          io(
+              () -> {
+                keyring.changeSecretIfDue();
+                return true;
+              },
+              _ -> LOG.info("The store has been restored, so the cluster has a new secret"),
+              _ -> again.run());
+        } else {
+          again.run();
+        }
+      });
+    }
   }
 
   /** Completes once this node's work has moved to others, or has nowhere to go. */

@@ -202,6 +202,7 @@ public final class Node implements AutoCloseable {
     parts.push(() -> live.close(stopLimits));
     environment = live;
     Member self = live.join(options.listen(), host);
+    live.renewSecret(keyring);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs, and on disk"
             + " {} MiB for state and {} MiB for logs; its store is {}",

@@ -105,13 +105,18 @@ class FamilyPlacesTest {
     client.fork("p", "q", to(dir.resolve("redo"), 0, false));
   }
 
-  @Test
-  void aPipelineThatARestoreHasLostIsNotSubmittedToItsPlaceAgainUnasked() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPipelineThatARestoreHasLostIsNotSubmittedToItsPlaceAgainUnasked(boolean ranOnRelease050)
+      throws Exception {
     Restores.backUp(dir.resolve("store"), dir.resolve("backup"));
     Job newer = table.job("newer", "table://" + Files.createDirectory(dir.resolve("its")), "out");
     client.submit(newer);
     table.awaitPublished(client, "newer");
     stop();
+    if (ranOnRelease050) {
+      Files.delete(dir.resolve("its/newer.namesakes@last"));
+    }
     Restores.putBack(dir.resolve("backup"), dir, false);
     start();
     assertThatIllegalArgumentException()

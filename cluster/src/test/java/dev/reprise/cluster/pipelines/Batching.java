@@ -71,6 +71,11 @@ public final class Batching implements PipelineDefinition, Connector {
     }
 
     @Override
+    public List<String> ofEveryFamily() throws IOException {
+      return read("*");
+    }
+
+    @Override
     public void write(String family, String writer, String mark) throws IOException {
       Path draft = Files.writeString(Files.createTempFile(epochs.getParent(), ".", ""), mark);
       Files.move(

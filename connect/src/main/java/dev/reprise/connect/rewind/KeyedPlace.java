@@ -11,6 +11,7 @@ import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.sink.OpenRewind;
 import dev.reprise.connect.source.RowLines;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.BadLine;
@@ -157,7 +158,7 @@ public final class KeyedPlace {
               "rewind-" + StoreIdentity.fresh(),
               () -> {
                 if (terms.mark() != null
-                    && !RewindTerms.standingOf(store, next.name()).equals(terms.standing())) {
+                    && !OpenRewind.standingOf(store, next.name()).equals(terms.standing())) {
                   throw new IOException(next.name() + " has gone on meanwhile");
                 }
               });
@@ -171,11 +172,14 @@ public final class KeyedPlace {
         if (marks != null) {
           marks.write(mark.family(), publisher, new String(Json.bytes(mark), UTF_8));
         }
+        String note =
+            new OpenRewind(publisher, output, url, terms.standing()).note(store, next.name());
         changes.wasRead = false;
         publish(publisher, begun, changes);
         if (!changes.wasRead) {
           throw new IOException("another command has put it back meanwhile");
         }
+        store.delete(note);
       }
       return difference.differing();
     }
@@ -232,6 +236,13 @@ public final class KeyedPlace {
           && OutputUrl.parse(url).lostUntil() == 0
           && published.since(epoch, terms.undoneUntil(), sides.undone()::add)) {
         keys = alone ? TableDifference.Keys.UNDONE : TableDifference.Keys.WRITTEN;
+      }
+      RowSchema schema = StagedRows.schemaOf(rows);
+      if (keys != TableDifference.Keys.RESPELT
+          && schema != null
+          && sink.mayAlterKeys(schema)
+          && difference.lacksAWrittenKey(sides)) {
+        keys = TableDifference.Keys.RESPELT;
       }
       difference.compare(sides, keys);
       if (terms.unshared() || difference.differing() == 0) {

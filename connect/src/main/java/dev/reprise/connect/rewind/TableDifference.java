@@ -9,11 +9,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,14 +79,39 @@ final class TableDifference implements Closeable {
   }
 
   void compare(Sides sides, Keys keys) throws IOException {
-    compare(sides, keys, 0);
+    fold(sides, 0, share -> compare(share, keys));
     if (keys == Keys.RESPELT) {
       sides.later.forEach(changes.later::add);
     }
   }
 
-  private void compare(Sides sides, Keys keys, int depth) throws IOException {
-    if (compareIfItFits(sides, keys)) {
+  /** Whether a key was last given a value, but is not held as it was spelt. */
+  boolean lacksAWrittenKey(Sides sides) throws IOException {
+    var lacks = new AtomicBoolean();
+    fold(
+        sides,
+        0,
+        share -> {
+          Map<ByteBuffer, KeyValue> written = new HashMap<>(share.copied.last);
+          written.putAll(share.later.last);
+          written.putAll(share.undone.last);
+          written.keySet().removeAll(share.held.last.keySet());
+          if (!written.values().stream().allMatch(KeyValue::deletes)) {
+            lacks.set(true);
+          }
+        });
+    return lacks.get();
+  }
+
+  /** What each side has of some keys. */
+  private record FoldedShare(Fold held, Fold copied, Fold later, Fold undone) {}
+
+  private interface ShareTaker {
+    void take(FoldedShare share) throws IOException;
+  }
+
+  private void fold(Sides sides, int depth, ShareTaker taker) throws IOException {
+    if (foldIfItFits(sides, taker)) {
       return;
     }
     List<Sides> shares = new ArrayList<>();
@@ -108,7 +135,7 @@ final class TableDifference implements Closeable {
                     .add(it));
       }
       for (Sides share : shares) {
-        compare(share, keys, depth + 1);
+        fold(share, depth + 1, taker);
       }
     } finally {
       for (Sides share : shares) {
@@ -117,7 +144,7 @@ final class TableDifference implements Closeable {
     }
   }
 
-  private boolean compareIfItFits(Sides sides, Keys keys) throws IOException {
+  private boolean foldIfItFits(Sides sides, ShareTaker taker) throws IOException {
     var held = new Fold(sides.held);
     var copied = new Fold(sides.copied);
     var later = new Fold(sides.later);
@@ -125,6 +152,15 @@ final class TableDifference implements Closeable {
     if (Stream.of(held, copied, later, undone).anyMatch(Fold::isTooLarge)) {
       return false;
     }
+    taker.take(new FoldedShare(held, copied, later, undone));
+    return true;
+  }
+
+  private void compare(FoldedShare share, Keys keys) throws IOException {
+    Fold held = share.held;
+    Fold copied = share.copied;
+    Fold later = share.later;
+    Fold undone = share.undone;
     Set<ByteBuffer> all = new LinkedHashSet<>();
     (keys == Keys.UNDONE
             ? List.of(undone)
@@ -148,7 +184,6 @@ final class TableDifference implements Closeable {
         }
       }
     }
-    return true;
   }
 
   /** Each key's last value in a file, until those take too much memory. */

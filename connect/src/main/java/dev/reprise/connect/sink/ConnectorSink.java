@@ -8,6 +8,7 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
@@ -48,6 +49,9 @@ public final class ConnectorSink implements PartSink {
   private final Sink.@Nullable Marks marks;
   private Sink.@Nullable Writer writer;
   private boolean markedName;
+
+  /** The last attempt for which rewinds have been shut out. */
+  private long clearedAttempt = -1;
 
   /** {@code submission} has the sink's code. */
   public ConnectorSink(
@@ -141,7 +145,11 @@ public final class ConnectorSink implements PartSink {
   public static List<Footprint> footprints(Sink.@Nullable Marks marks, String family)
       throws IOException {
     List<Footprint> found = new ArrayList<>();
-    for (String mark : marks == null ? List.<String>of() : marks.read(family)) {
+    if (marks == null) {
+      return found;
+    }
+    for (String mark :
+        family.equals(Ancestry.EVERY_FAMILY) ? marks.ofEveryFamily() : marks.read(family)) {
       found.add(new Footprint(Json.parse(mark.getBytes(UTF_8), Stamp.class), null));
     }
     found.removeIf(it -> !Ancestry.isAmong(it.stamp().family(), family));
@@ -267,7 +275,12 @@ public final class ConnectorSink implements PartSink {
     mark(to.ownVariantOf(submission.uniqueName(here.store)) + "-.commit", commit.stamp());
   }
 
+  /** It comes before each write of an epoch's records. */
   private void mark(CommittedParts parts, Stamp stamp) throws IOException {
+    if (stamp.attempt() != clearedAttempt && loaded.sink() instanceof ReadableSink) {
+      OpenRewind.shutOut(here.store, to, opener, submission);
+      clearedAttempt = stamp.attempt();
+    }
     mark(parts.publisher() + "-" + stamp.output(), stamp);
   }
 

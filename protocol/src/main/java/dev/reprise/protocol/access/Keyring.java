@@ -11,6 +11,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoreHome;
 import dev.reprise.store.backup.RestoreSigns;
+import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -55,12 +57,15 @@ public final class Keyring implements Credentials {
    * @param homes where the valid tokens are known to be up to date
    * @param signs those {@link RestoreSigns} for which tokens have been suspended
    * @param suspended the tokens from before a restore, which a lost history may have revoked
+   * @param secretDue whether the secret is from before a restore, and so may have been replaced
    */
-  record Restores(List<String> homes, List<String> signs, List<AccessToken> suspended) {
-    static final Restores NONE = new Restores(List.of(), List.of(), List.of());
+  record Restores(
+      List<String> homes, List<String> signs, List<AccessToken> suspended, boolean secretDue) {
+    static final Restores NONE = new Restores(List.of(), List.of(), List.of(), false);
 
     Restores without(Predicate<AccessToken> gone) {
-      return new Restores(homes, signs, suspended.stream().filter(gone.negate()).toList());
+      return new Restores(
+          homes, signs, suspended.stream().filter(gone.negate()).toList(), secretDue);
     }
   }
 
@@ -78,6 +83,16 @@ public final class Keyring implements Credentials {
 
     Stored with(Stream<AccessToken> others, Restores now) {
       return new Stored(number + 1, generation, salt, others.toList(), now);
+    }
+
+    Stored withNewSecret(int leap) {
+      Restores was = storedRestores;
+      return new Stored(
+          number + 1,
+          generation + leap,
+          Secret.randomKey(),
+          tokens,
+          was == null ? null : new Restores(was.homes, was.signs, was.suspended, false));
     }
 
     boolean has(String name) {
@@ -145,7 +160,7 @@ public final class Keyring implements Credentials {
           ? Caller.ADMINISTRATOR
           : readWithin(TOKENS_CACHED).join().token(token).holder();
     } catch (CompletionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+      throw unwrapped(e);
     }
   }
 
@@ -218,23 +233,35 @@ public final class Keyring implements Credentials {
   }
 
   /**
-   * Suspends every token if the store has gone back since they were known to be valid.
+   * Suspends every token, and notes that a new secret is due, if the store has gone back since they
+   * were known to be valid.
    *
-   * @param lostCommits whether it is known to have lost some, though it may be at its home
+   * @param shown whether a pipeline shows that it has, though it may be at its home
    */
-  public void suspendIfRestored(boolean lostCommits) throws IOException {
+  public void suspendIfRestored(boolean shown) throws IOException {
     Stored keys = read(store).keys;
-    if (!keys.tokens.isEmpty()
-        && (lostCommits || !keys.restores().homes.contains(StoreHome.of(store)))) {
+    String home = StoreHome.of(store);
+    if (shown
+        || (!keys.restores().homes.contains(home)
+            && (keys.number > 0
+                || StoreHome.isAbandoned(home)
+                || StoreCopy.level(store).isPresent()))) {
       lookForRestores();
       last = read(store);
     }
   }
 
+  /** Whether it has looked for a restore since the store came to where it is. */
+  public boolean knowsItsHome() throws IOException {
+    return last.keys.restores().homes.contains(StoreHome.of(store));
+  }
+
   private void lookForRestores() throws IOException {
     String home = StoreHome.of(store);
     List<String> homes = read(store).keys.restores().homes;
-    Set<String> signs = RestoreSigns.of(store, home, !homes.isEmpty() && !homes.contains(home));
+    boolean hadOtherHome =
+        homes.isEmpty() ? StoreCopy.level(store).isPresent() : !homes.contains(home);
+    Set<String> signs = RestoreSigns.of(store, home, hadOtherHome);
     try {
       change(keys -> {
         Restores was = keys.restores();
@@ -246,7 +273,8 @@ public final class Keyring implements Credentials {
             new Restores(
                 union(was.homes, List.of(home)),
                 union(was.signs, signs),
-                isNews ? union(was.suspended, keys.tokens) : was.suspended);
+                isNews ? union(was.suspended, keys.tokens) : was.suspended,
+                isNews || was.secretDue);
         return now.equals(was)
             ? keys
             : keys.with(isNews ? Stream.empty() : keys.tokens.stream(), now);
@@ -284,13 +312,33 @@ public final class Keyring implements Credentials {
 
   /** A node learns of the new secret from the first process that shows it. */
   public void changeSecret() throws IOException {
-    change(keys ->
-        new Stored(
-            keys.number + 1,
-            keys.generation + 1,
-            Secret.randomKey(),
-            keys.tokens,
-            keys.storedRestores));
+    change(keys -> keys.withNewSecret(1));
+  }
+
+  /** Whether a restore had brought the secret back, when the store was last read. */
+  public boolean isSecretDue() {
+    return last.keys.restores().secretDue;
+  }
+
+  /**
+   * Replaces a secret that a restore has brought back, unless another process has. It must wait
+   * until the store has a controller of its own, since a copy's node needs the old secret to
+   * recognise its original's.
+   */
+  public void changeSecretIfDue() throws IOException {
+    // A process that has a lost history's secret reads the store only if it meets another
+    // generation.
+    int leap = ThreadLocalRandom.current().nextInt(1_000, 100_000);
+    change(keys -> keys.restores().secretDue ? keys.withNewSecret(leap) : keys);
+    try {
+      readWithin(Duration.ZERO).join();
+    } catch (CompletionException e) {
+      throw unwrapped(e);
+    }
+  }
+
+  private static IOException unwrapped(CompletionException e) {
+    return e.getCause() instanceof IOException cause ? cause : new IOException(e);
   }
 
   private void change(UnaryOperator<Stored> edit) throws IOException {

@@ -22,6 +22,9 @@ public record Ancestry(String family, List<String> ancestors, List<Stamp> repeat
 
   private static final String NAMESAKES = ".namesakes";
 
+  /** Stands for every family, in a question about a place's marks. */
+  public static final String EVERY_FAMILY = ".every";
+
   /**
    * With {@code republish}, the fork may repeat all that its parent's restores found lost.
    *
@@ -53,11 +56,11 @@ public record Ancestry(String family, List<String> ancestors, List<Stamp> repeat
     return Objects.requireNonNullElse(submission.family(), submission.name()) + NAMESAKES;
   }
 
-  /** {@code wanted} is a family, or what {@link #namesakesOf} gave. */
+  /** {@code wanted} is a family, {@link #EVERY_FAMILY}, or what {@link #namesakesOf} gave. */
   public static boolean isAmong(String family, String wanted) {
     return wanted.endsWith(NAMESAKES)
         ? family.startsWith(wanted.substring(0, wanted.length() - NAMESAKES.length()) + "-")
-        : family.equals(wanted);
+        : family.equals(wanted) || wanted.equals(EVERY_FAMILY);
   }
 
   /** An id that a submitted pipeline shares with its forks and their forks, and with no other. */

@@ -60,6 +60,11 @@ public final class Layout {
     return pipeline(pipeline) + "left/";
   }
 
+  /** Notes of the changes that put its places back, while those may yet be committed. */
+  public static String rewinds(String pipeline) {
+    return pipeline(pipeline) + "rewinds/";
+  }
+
   /** The copies of its outputs' tables, which only a backup keeps. */
   public static String tables(String pipeline) {
     return pipeline(pipeline) + "tables/";

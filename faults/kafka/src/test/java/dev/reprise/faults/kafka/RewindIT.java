@@ -3,6 +3,7 @@ package dev.reprise.faults.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.connect.sink.OpenRewind;
 import dev.reprise.faults.rig.Cli;
 import dev.reprise.fixtures.PostgresServer;
 import dev.reprise.store.Store;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takes pipelines back, and then reads each kind of output with a key. */
 @EnabledIf(PostgresServer.INSTALLED)
@@ -177,6 +181,75 @@ class RewindIT {
         .orThrow();
     assertThat(server.sql("TABLE first ORDER BY 1")).containsExactly("1|1", "8|8");
     rig.client.cancel("doubted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bounded", "triggered"})
+  void aStepBackFindsTheKeysThatATableHasTrimmed(String name) throws Exception {
+    server.sql(
+        name.equals("bounded")
+            ? "CREATE TABLE bounded (k varchar(4) PRIMARY KEY, n int8)"
+            : """
+            CREATE TABLE triggered (k text PRIMARY KEY, n int8);
+            CREATE FUNCTION trimmed() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.k = trim(NEW.k); RETURN NEW; END';
+            CREATE TRIGGER trimmed BEFORE INSERT ON triggered FOR EACH ROW EXECUTE FUNCTION trimmed()
+            """);
+    Path input = Files.createDirectory(dir.resolve(name + "-in"));
+    String query =
+        """
+        CREATE TABLE numbers (n BIGINT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'csv', 'source.monitor-interval' = '1s');
+        CREATE TABLE o (k STRING PRIMARY KEY NOT ENFORCED, n BIGINT)
+          WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%d/postgres', 'table-name' = '%s', 'username' = 'postgres');
+        INSERT INTO o SELECT CAST(n / 10 AS STRING) || '       ', n FROM numbers
+        """
+            .formatted(input, server.port(), name);
+    Path script = Files.writeString(dir.resolve(name + ".sql"), query + ";");
+    String all = "SELECT n FROM " + name + " ORDER BY n";
+    Files.writeString(input.resolve("a.csv"), "11\n31\n");
+    run("submit", script, "--name", name, "--epoch", "300ms", "--parallelism", 1).orThrow();
+    Rig.eventually(() -> server.sql(all).equals(List.of("11", "31")));
+    long epoch = new Manifest(rig.cluster.store(), name).read().lastEpoch() + 1;
+    Files.writeString(input.resolve("b.csv"), "12\n22\n");
+    Rig.eventually(() -> server.sql(all).equals(List.of("12", "22", "31")));
+
+    Files.writeString(script, query + "WHERE MOD(n, 10) = 1;");
+    run("upgrade", name, script, "--from-epoch", epoch, "--republish", "--tables", "rewind")
+        .orThrow();
+    assertThat(server.sql(all)).containsExactly("11", "31");
+    rig.client.cancel(name);
+  }
+
+  @Test
+  void aPipelineThatGoesOnShutsOutARewindThatHasStalled() throws Exception {
+    var stock = new Stock("stalled", "all");
+    stock.send(11);
+    long epoch = stock.epoch() + 1;
+    stock.send(12);
+    server.sql(
+        """
+        CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); RETURN NULL; END';
+        CREATE SEQUENCE writes;
+        CREATE TRIGGER stall BEFORE INSERT ON stalled WHEN (nextval('writes') = 1) EXECUTE FUNCTION stall()
+        """);
+    var command =
+        new FutureTask<>(() -> run("upgrade", stock.name, "--from-epoch", epoch, "--republish"));
+    Thread.startVirtualThread(command);
+    String sleepers = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    Rig.eventually(() -> !server.sql(sleepers).isEmpty());
+    // The other places must take a fence too.
+    Store store = rig.cluster.store();
+    for (var output : rig.client.running(stock.name).outputs().entrySet()) {
+      new OpenRewind("other.rewind", output.getKey(), output.getValue(), "earlier")
+          .note(store, stock.name);
+    }
+
+    rig.client.resume(stock.name);
+    stock.send(13);
+    assertThat(server.sql(sleepers)).isEmpty();
+    assertThat(command.get().exit()).isNotZero();
+    stock.assertEverywhere(13);
+    assertThat(store.list(Layout.rewinds(stock.name), "")).isEmpty();
+    rig.client.cancel(stock.name);
   }
 
   private static final class Doubted {

@@ -185,6 +185,15 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
     return setsAside ? use(own -> own.countSetAside(publisher, epoch)) : null;
   }
 
+  /** A {@code varchar(n)} drops excess spaces. */
+  @Override
+  public boolean mayAlterKeys(RowSchema schema) throws IOException {
+    return use(own ->
+        own.table().mayEditRows(own.connection())
+            || ColumnFit.of(own.table(), schema, url.option("id-column")).key().stream()
+                .anyMatch(it -> it.type().contains("(")));
+  }
+
   @Override
   public Stakes readAll(@Nullable RowSchema schema, Holdings into) throws IOException {
     return use(own -> {
@@ -210,7 +219,7 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
       var stakes =
           new Stakes(
               others == 0 ? "" : Long.toString(others),
-              own.marksOf(it -> !RowChecksum.isNotedIn(it)),
+              stamps(own),
               !loader.ownsItsRows(),
               own.hasSetAside());
       commit(session);
@@ -315,6 +324,15 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
   @Override
   public List<String> read(String family) throws IOException {
     return use(own -> own.marks(family));
+  }
+
+  @Override
+  public List<String> ofEveryFamily() throws IOException {
+    return use(PostgresSink::stamps);
+  }
+
+  private static List<String> stamps(OwnTables own) throws SQLException {
+    return own.marksOf(it -> !RowChecksum.isNotedIn(it));
   }
 
   @Override

@@ -308,10 +308,17 @@ final class IcebergSink implements PreparingSink, ReadableSink, Sink.Marks {
 
   @Override
   public List<String> read(String family) {
+    return marksUnder(MARKS + family + ".");
+  }
+
+  @Override
+  public List<String> ofEveryFamily() {
+    return marksUnder(MARKS);
+  }
+
+  private List<String> marksUnder(String prefix) {
     return place.catalog().tableExists(place.name)
-        ? List.copyOf(
-            PropertyUtil.propertiesWithPrefix(place.load().properties(), MARKS + family + ".")
-                .values())
+        ? List.copyOf(PropertyUtil.propertiesWithPrefix(place.load().properties(), prefix).values())
         : List.of();
   }
 
