@@ -16,7 +16,13 @@ final class ConnectionPool {
 
   /** A statement that the server kept would keep its parameters' types when a column's changed. */
   private static final Map<String, String> OPTIONS =
-      Map.of("stringtype", "unspecified", "prepareThreshold", "0");
+      Map.of(
+          "stringtype",
+          "unspecified",
+          "prepareThreshold",
+          "0",
+          "targetServerType",
+          "preferPrimary");
 
   private static final String SETTINGS =
       "SET timezone = 'UTC'; SET extra_float_digits = 1; SET bytea_output = hex; SET array_nulls ="

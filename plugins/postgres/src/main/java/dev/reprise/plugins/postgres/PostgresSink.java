@@ -151,19 +151,10 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
 
   @Override
   public boolean mergesSpellings(@Nullable RowSchema schema) throws IOException {
-    return use(own -> {
-      List<String> exact =
-          Sql.texts(
-              own.connection(),
-              """
-              SELECT attname FROM pg_attribute JOIN pg_collation c ON c.oid = attcollation
-              WHERE attrelid = ?::oid AND collisdeterministic\
-              """,
-              own.table().oid());
-      return ColumnFit.of(own.table(), schema, url.option("id-column")).keyOfTexts().stream()
-          .anyMatch(it ->
-              !exact.contains(it.name()) || !List.of("text", "varchar").contains(it.typeName()));
-    });
+    return use(own ->
+        !ColumnFit.of(own.table(), schema, url.option("id-column"))
+            .looseKey(own.connection(), own.table())
+            .isEmpty());
   }
 
   @Override

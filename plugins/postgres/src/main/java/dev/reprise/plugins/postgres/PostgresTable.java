@@ -41,6 +41,10 @@ record PostgresTable(
       return new Column(name, other, typeName, category, notNull, defaulted, generated, typeId);
     }
 
+    boolean keepsSpelling() {
+      return category.equals("S") && !typeName.equals("bpchar");
+    }
+
     boolean isInteger() {
       return category.equals("N") && typeName.startsWith("int");
     }

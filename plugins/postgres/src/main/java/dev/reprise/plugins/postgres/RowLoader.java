@@ -42,6 +42,13 @@ final class RowLoader {
 
   private final boolean stages;
 
+  /** Whether two spellings of a key, which may come from two tasks, can be one row. */
+  private final boolean merges;
+
+  /** What a row sets in the one that it replaces. */
+  private final List<Column> replaced;
+
+  private RowOrigins origins = new RowOrigins();
   private int turn;
   private boolean deletes;
 
@@ -61,6 +68,15 @@ final class RowLoader {
                 table.oid(),
                 table.oid())
             .isEmpty();
+    List<Column> loose = fit.looseKey(connection, table);
+    merges = !loose.isEmpty();
+    replaced = new ArrayList<>(fit.columns());
+    replaced.removeAll(fit.key());
+    for (Column column : loose) {
+      if (column.keepsSpelling() && mayUpdate(column)) {
+        replaced.add(column);
+      }
+    }
     List<Column> staged = stagedColumns();
     stages =
         !key.isEmpty()
@@ -71,9 +87,22 @@ final class RowLoader {
       // A deletion has nulls, which a domain might refuse. So the columns have their base types.
       Sql.run(
           connection,
-          "CREATE TEMP TABLE %s ON COMMIT DROP AS SELECT %s, 0 AS reprise_turn, false AS reprise_deleted FROM %s WITH NO DATA"
-              .formatted(STAGING, each(staged, "%s::%s", ", "), table.quoted()));
+          "CREATE TEMP TABLE %s ON COMMIT DROP AS SELECT %s, 0 AS reprise_turn, false AS reprise_deleted%s FROM %s WITH NO DATA"
+              .formatted(
+                  STAGING,
+                  each(staged, "%s::%s", ", "),
+                  merges ? ", 0 AS reprise_epoch, 0 AS reprise_task" : "",
+                  table.quoted()));
     }
+  }
+
+  private boolean mayUpdate(Column column) throws SQLException {
+    return !Sql.texts(
+            connection,
+            "SELECT 1 WHERE has_column_privilege(?::oid, ?::text, 'UPDATE')",
+            table.oid(),
+            column.name())
+        .isEmpty();
   }
 
   /** Formats each column's quoted name and its type. */
@@ -218,9 +247,7 @@ final class RowLoader {
     return "WITH reprise_rows AS (%s %s RETURNING %s AS hash) SELECT %s FROM reprise_rows"
         .formatted(
             upsert(),
-            fit.columns().size() == fit.key().size()
-                ? ""
-                : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
+            replaced.isEmpty() ? "" : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
             hashOfRow(),
             change("+ coalesce(sum(hash), 0)"));
   }
@@ -299,6 +326,7 @@ final class RowLoader {
   private void stage(CopyWriter.Rows rows) throws SQLException, IOException {
     Sql.run(connection, "TRUNCATE " + STAGING);
     turn = 0;
+    origins = new RowOrigins();
     deletes = false;
     CopyWriter.copy(connection, STAGING, rows, this::stageRow);
   }
@@ -309,10 +337,26 @@ final class RowLoader {
     copy.add(row, fit);
     copy.add(turn++);
     copy.add(deleted ? "t" : "f");
+    if (merges) {
+      origins.next(row.id());
+      copy.add(origins.epoch());
+      copy.add(origins.task());
+    }
   }
 
-  /** The database may take two spellings for one key, as it does 1.0 and 1.00. */
+  /**
+   * The database may take two spellings for one key, as it does 1.0 and 1.00. An epoch's tasks have
+   * no order, so one's row outlives another's deletion of its old spelling.
+   */
   private String lastOfEachKey() {
+    if (merges) {
+      return """
+      (SELECT DISTINCT ON (%s) * FROM
+        (SELECT DISTINCT ON (%1$s, reprise_task) * FROM %s ORDER BY %1$s, reprise_task, reprise_turn DESC) reprise_own
+      ORDER BY %1$s, reprise_epoch DESC, reprise_deleted, reprise_turn DESC) reprise_last\
+      """
+          .formatted(key, STAGING);
+    }
     return "(SELECT DISTINCT ON (%s) * FROM %s ORDER BY %1$s, reprise_turn DESC) reprise_last"
         .formatted(key, STAGING);
   }
@@ -328,15 +372,13 @@ final class RowLoader {
   }
 
   private String upsert() {
-    List<Column> others = new ArrayList<>(fit.columns());
-    others.removeAll(fit.key());
     return "%s WHERE NOT reprise_deleted ON CONFLICT (%s) DO %s"
         .formatted(
             insertFrom(lastOfEachKey()),
             key,
-            others.isEmpty()
+            replaced.isEmpty()
                 ? "NOTHING"
-                : "UPDATE SET " + each(others, "%1$s = excluded.%1$s", ", "));
+                : "UPDATE SET " + each(replaced, "%1$s = excluded.%1$s", ", "));
   }
 
   private String insertFrom(String rows) {

@@ -58,6 +58,27 @@ class PostgresFinderTest {
   }
 
   @Test
+  void ofSeveralServersThePrimaryIsAsked() throws IOException {
+    finder("7", TypeName.INT).close();
+    var schema =
+        new RowSchema(
+            List.of(new RowSchema.Field("k", RowSchema.Type.of(TypeName.INT), true)), List.of());
+    try (var behind = PostgresServer.start()) {
+      behind.sql(
+          "CREATE TABLE t (k int); ALTER DATABASE postgres SET default_transaction_read_only = on");
+      var address =
+          new Address(
+              "127.0.0.1:%d,127.0.0.1:%d/postgres/t".formatted(behind.port(), server.port()),
+              Map.of("user", "postgres"),
+              "p",
+              "t");
+      try (RowFinder finder = new PostgresConnector().finder(address, schema, schema)) {
+        assertThat(finder.find(List.of(7))).hasSize(1);
+      }
+    }
+  }
+
+  @Test
   void aDoubleKeepsItsDigits() throws IOException {
     try (RowFinder finder = finder("0.1::float8 + 0.2", TypeName.DOUBLE)) {
       assertThat(finder.find(List.of(0.1 + 0.2))).containsExactly("{\"k\":0.30000000000000004}");

@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -206,6 +207,12 @@ class PostgresSinkTest {
 
   private <T> void publish(Sink sink, Format<? super T> format, Class<T> type, List<T> records)
       throws IOException {
+    publish(sink, format, type, records, i -> "e" + epoch + "." + i);
+  }
+
+  private <T> void publish(
+      Sink sink, Format<? super T> format, Class<T> type, List<T> records, IntFunction<String> ids)
+      throws IOException {
     var staged = new StagedRows(Formats.rows(format, type));
     var writer = Formats.writer(format, type);
     var part =
@@ -236,7 +243,7 @@ class PostgresSinkTest {
               var line = new ByteWriter();
               writer.write(records.get(i), line);
               receiver.accept(
-                  "e" + epoch + "." + i,
+                  ids.apply(i),
                   new MessageLines.Reader().read(new ByteReader(line.toArray())).message());
             }
           }
@@ -819,6 +826,33 @@ class PostgresSinkTest {
             new Login("bob", 3, false)));
     assertThat(server.sql("SELECT desk FROM t ORDER BY name")).containsExactly("2", "3");
     assertThat(server.sql("SELECT count(*) FROM reprise_refused")).containsExactly("2");
+  }
+
+  @Test
+  void aKeyThatIsRespeltKeepsItsRowWhicheverTaskDeletesTheOldSpelling() throws IOException {
+    server.sql(
+        """
+        CREATE EXTENSION citext; CREATE TABLE t (name citext PRIMARY KEY, desk int, gone bool);
+        INSERT INTO t VALUES ('Ann'), ('Bob')
+        """);
+    List<String> origins =
+        List.of(
+            "0.a1.e1", "0.a1.e1", "0.a1.e1", "0.a1.e1", "0.a1.e1", "1.a1.e1", "1.a1.e1", "1.a1.e2");
+    publish(
+        sink("t"),
+        Format.<Login>rows().key("name").deletedIf(Login::gone),
+        Login.class,
+        List.of(
+            new Login("ann", 1, false),
+            new Login("Bob", 2, true),
+            new Login("cy", 3, false),
+            new Login("Cy", 3, true),
+            new Login("di", 4, false),
+            new Login("Ann", 1, true),
+            new Login("bob", 2, false),
+            new Login("Di", 4, true)),
+        i -> "users." + origins.get(i) + ".r0." + i);
+    assertThat(server.sql("SELECT name, desk FROM t ORDER BY 1")).containsExactly("ann|1", "bob|2");
   }
 
   record Whole(BigInteger price) {}
