@@ -6,6 +6,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.ReadSince;
+import dev.reprise.connect.source.FileRange;
 import dev.reprise.connect.source.ReadByAnother;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.runtime.planning.UpgradeCheck;
@@ -13,6 +14,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,23 +39,33 @@ final class RereadCheck {
       ClusterClient client, Store store, History history, long epoch, Submission next)
       throws IOException {
     StartingPoint start = StartingPoint.of(store, history, epoch + 1);
-    Version version = start.version();
     try {
       for (var input : new TreeMap<>(next.inputs()).entrySet()) {
         String name = input.getKey();
-        String was = version.submission().inputs().get(name);
-        if (was != null
-            && !Connectors.isFolder(was)
-            && version.plan().isSource(name)
-            && UpgradeCheck.isSameInput(was, input.getValue())) {
-          Map<String, Source.Cursor> cursors =
-              CursorSurvey.cursorsOf(name, version.plan(), start.snapshots());
-          version
-              .plan()
-              .operator(name)
-              .partitions()
-              .forEach(it -> cursors.putIfAbsent(it.name(), SourceIntake.forSource(it).start()));
-          new CursorSurvey(next.name(), name, input.getValue(), cursors, true).check(client);
+        String url = input.getValue();
+        Version reader = firstReader(history, start, name, url);
+        if (reader == null) {
+          continue;
+        }
+        Map<String, Source.Cursor> cursors =
+            reader.equals(start.version())
+                ? CursorSurvey.cursorsOf(name, reader.plan(), start.snapshots())
+                : new TreeMap<>();
+        List<Plan.Partition> planned = reader.plan().operator(name).partitions();
+        planned.forEach(it -> cursors.putIfAbsent(it.name(), SourceIntake.forSource(it).start()));
+        if (!Connectors.isFolder(url)) {
+          new CursorSurvey(next.name(), name, url, cursors, true).check(client);
+        } else if (!FolderUrl.parse(url).follow()) {
+          Set<String> givenUp = FolderUrl.lost(url);
+          checkFiles(
+              client,
+              next,
+              name,
+              planned.stream()
+                  .filter(it ->
+                      requireNonNull(cursors.get(it.name())).offset() < it.length()
+                          && !givenUp.contains(it.name()))
+                  .toList());
         }
       }
     } catch (IllegalArgumentException refusal) {
@@ -60,6 +73,55 @@ final class RereadCheck {
     }
     // A restore has its own check of followed files.
     return epoch == history.lastEpoch() ? null : lostFiles(store, history, start, next.inputs());
+  }
+
+  /** An input may have been added since the start. */
+  private static @Nullable Version firstReader(
+      History history, StartingPoint start, String input, String url) {
+    return Stream.concat(
+            Stream.of(start.version()),
+            history.versions().stream()
+                .filter(it ->
+                    it.firstAttempt() >= start.version().firstAttempt()
+                        && it.firstAttempt() <= history.attempt()))
+        .filter(it -> {
+          String was = it.submission().inputs().get(input);
+          return was != null && it.plan().isSource(input) && UpgradeCheck.isSameInput(was, url);
+        })
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Throws if a bounded folder lacks any of these. The files of ranges can only be counted. */
+  private static void checkFiles(
+      ClusterClient client, Submission next, String input, List<Plan.Partition> needed)
+      throws IOException {
+    if (needed.isEmpty()) {
+      return;
+    }
+    String url = requireNonNull(next.inputs().get(input));
+    List<Plan.Partition> found =
+        EndpointSurvey.ofInput(next.name(), next.code(), input, url, false)
+            .ask(client)
+            .partitions();
+    if (Stream.concat(needed.stream(), found.stream()).noneMatch(FileRange::isRange)) {
+      Set<String> gone = new TreeSet<>(needed.stream().map(Plan.Partition::name).toList());
+      found.forEach(it -> gone.remove(it.name()));
+      if (!gone.isEmpty()) {
+        throw new IllegalArgumentException(lacks(input, gone));
+      }
+    } else if (filesIn(found) < filesIn(needed)) {
+      throw new IllegalArgumentException("input '%s' has fewer files than it had".formatted(input));
+    }
+  }
+
+  private static long filesIn(List<Plan.Partition> partitions) {
+    return partitions.stream().mapToLong(it -> FileRange.isRange(it) ? it.length() : 1).sum();
+  }
+
+  private static String lacks(String input, Set<String> files) {
+    return "input '%s' lacks %s, which you can put back or name in lost="
+        .formatted(input, files.stream().limit(20).toList());
   }
 
   private static @Nullable String lostFiles(
@@ -81,8 +143,7 @@ final class RereadCheck {
                 ReadByAnother.missing(owed, input.getValue(), folder, FolderUrl.files(url)));
         gone.removeAll(FolderUrl.lost(url));
         if (!gone.isEmpty()) {
-          return "input '%s' lacks %s, which you can put back or name in lost="
-              .formatted(input.getKey(), gone.stream().limit(20).toList());
+          return lacks(input.getKey(), gone);
         }
       }
     }

@@ -462,7 +462,15 @@ final class Upgrader {
             || history.pedigree().restores().stream()
                 .anyMatch(it -> it.afterEpoch() == history.lastEpoch() && !it.lost().isEmpty());
     if (!forks && waits) {
-      return; // Its restore will put them back.
+      // Its restore takes back only what a lost history wrote, and nothing is published until then.
+      if (start.epoch() <= history.lastEpoch()
+          && (!tables.check(submission, plan, shared.and(_ -> change.republish())).isEmpty()
+              || tables.isNeeded())) {
+        throw new IllegalArgumentException(
+            "%s has an output with a key, which can't be put back while it waits for a restore. Run `reprise restore %1$s` first, or add --tables keep to go on with rows that may be wrong"
+                .formatted(name));
+      }
+      return;
     } else if (forks
         && !atRest
         && change.republish()

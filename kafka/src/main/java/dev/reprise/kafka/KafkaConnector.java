@@ -36,14 +36,18 @@ public final class KafkaConnector implements Connector {
   @Override
   public void checkNoneLost(Address input, Map<String, Source.Cursor> cursors) throws IOException {
     try (var topics = new Topics(new Settings(input, KafkaSource.OPTIONS))) {
+      var places = topics.await(topics.partitions());
+      var ends =
+          topics.offsets(places.keySet(), OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
       topics
-          .offsets(
-              topics.await(topics.partitions()).keySet(),
-              OffsetSpec.earliest(),
-              IsolationLevel.READ_UNCOMMITTED)
+          .offsets(places.keySet(), OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED)
           .forEach((partition, first) -> {
-            Source.Cursor at = cursors.get(partition.toString());
-            if (at != null && at.offset() < first) {
+            // A partition that was added since is read from its beginning.
+            Source.Cursor at = cursors.getOrDefault(partition.toString(), Source.Cursor.START);
+            if (!KafkaSource.isOf(CursorNote.of(at).topicId(), places.get(partition))
+                || at.offset() > ends.getOrDefault(partition, Long.MAX_VALUE)) {
+              throw new IllegalArgumentException(partition + " has been made again, or cut short");
+            } else if (at.offset() < first) {
               throw new IllegalArgumentException(
                   "%s has deleted the offsets from %d to %d"
                       .formatted(partition, at.offset(), first - 1));

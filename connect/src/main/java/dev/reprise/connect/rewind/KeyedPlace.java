@@ -140,8 +140,9 @@ public final class KeyedPlace {
   }
 
   /**
-   * Makes the place as it was when it had just got an epoch, and returns how many keys differed. It
-   * throws an {@link IllegalArgumentException} that says why, if that can't be known or done.
+   * Makes the place as it was when it had just got an epoch, and returns how many keys differed. A
+   * mere check counts none in a new place, from which nothing is taken back. It throws an {@link
+   * IllegalArgumentException} that says why, if that can't be known or done.
    *
    * @param next the version or the fork that is to write there
    */
@@ -151,7 +152,8 @@ public final class KeyedPlace {
     Instant begun = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     String url = requireNonNull(next.outputs().get(output));
     try (var difference = new TableDifference(COMPARED_BYTES)) {
-      compare(history, epoch, url, terms, difference);
+      var published = PublishedValues.by(epoch, store, history, output, url, rows);
+      compare(published, epoch, url, terms, difference);
       var changes =
           new Undoing(
               difference,
@@ -181,7 +183,7 @@ public final class KeyedPlace {
         }
         store.delete(note);
       }
-      return difference.differing();
+      return mark == null && !published.areAt(url) ? 0 : difference.differing();
     }
   }
 
@@ -201,11 +203,14 @@ public final class KeyedPlace {
   }
 
   private void compare(
-      History history, long epoch, String url, RewindTerms terms, TableDifference difference)
+      PublishedValues published,
+      long epoch,
+      String url,
+      RewindTerms terms,
+      TableDifference difference)
       throws IOException {
-    var published = PublishedValues.by(epoch, store, history, output, url, rows);
     SavedTable copy =
-        SavedTable.in(store, history, submission.uniqueName(store), output)
+        SavedTable.in(store, published.history(), submission.uniqueName(store), output)
             .filter(
                 it -> it.epoch() <= epoch && published.areAt(it.url()) && published.have(it.rows()))
             .orElse(null);

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -252,6 +254,83 @@ class RewindIT {
     rig.client.cancel(stock.name);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"grown", "remade", "added", "loaded"})
+  void noRowIsTakenBackWhoseInputHasGone(String name) throws Exception {
+    server.sql("CREATE TABLE " + name + " (n int8 PRIMARY KEY)");
+    String topic = name + "-in";
+    String later = name + "2-in";
+    rig.kafka.create(topic, 1);
+    rig.kafka.create(later, 1);
+    Path folder = Files.createDirectory(dir.resolve(topic));
+    Files.writeString(folder.resolve("a.json"), "{\"n\":0}\n");
+    Files.writeString(folder.resolve("b.json"), "{\"n\":1}\n");
+    String kafka =
+        "(n BIGINT) WITH ('connector' = 'kafka', 'format' = 'json', 'scan.startup.mode' = 'earliest-offset', 'properties.bootstrap.servers' = '%s'"
+            .formatted(rig.broker.address());
+    String query =
+        """
+        CREATE TABLE a %s, 'topic' = '%s');
+        CREATE TABLE b %1$s, 'topic' = '%s');
+        CREATE TABLE f (n BIGINT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'json');
+        CREATE TABLE o (n BIGINT PRIMARY KEY NOT ENFORCED)
+          WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%d/postgres', 'table-name' = '%s', 'username' = 'postgres');
+        INSERT INTO o SELECT n FROM %s
+        """
+            .formatted(
+                kafka,
+                topic,
+                later,
+                folder,
+                server.port(),
+                name,
+                name.equals("loaded") ? "f" : "a");
+    Path script = Files.writeString(dir.resolve(name + ".sql"), query + ";");
+    String all = "TABLE " + name + " ORDER BY n";
+    rig.send(name, 0, 0, 1);
+    run("submit", script, "--name", name, "--epoch", "300ms", "--parallelism", 1).orThrow();
+    Rig.eventually(() -> !server.sql(all).isEmpty());
+    long epoch = new Manifest(rig.cluster.store(), name).read().lastEpoch() + 1;
+    switch (name) {
+      case "grown" -> {
+        rig.kafka.grow(topic, 2);
+        rig.send(name, 1, 1, 2);
+      }
+      case "added" -> {
+        run("upgrade", name, Files.writeString(script, query + "UNION ALL SELECT n FROM b;"))
+            .orThrow();
+        rig.send(name + "2", 0, 1, 2);
+      }
+      case "remade" -> rig.send(name, 0, 1, 2);
+      default -> rig.client.await(name);
+    }
+    Rig.eventually(() -> server.sql(all).size() == 2);
+    switch (name) {
+      case "grown" -> expire(new TopicPartition(topic, 1));
+      case "added" -> expire(new TopicPartition(later, 0));
+      case "remade" -> {
+        rig.kafka.admin().deleteTopics(List.of(topic)).all().get();
+        rig.kafka.awaitMetadata();
+        rig.kafka.create(topic, 1);
+      }
+      default -> Files.delete(folder.resolve("b.json"));
+    }
+
+    Cli.Result refused =
+        name.equals("loaded")
+            ? run("fork", name, "reloaded", "--from-epoch", 1, "--republish")
+            : run("upgrade", name, "--from-epoch", epoch, "--republish");
+    assertThat(refused.err()).contains("could not all be made again");
+    assertThat(server.sql(all)).containsExactly("0", "1");
+    if (!name.equals("loaded")) {
+      rig.client.cancel(name);
+    }
+  }
+
+  private static void expire(TopicPartition partition) throws Exception {
+    rig.kafka.admin().deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1))).all().get();
+  }
+
   private static final class Doubted {
     private final Path input = Files.createDirectory(dir.resolve("doubted-in"));
 
@@ -280,7 +359,7 @@ class RewindIT {
   @Order(Integer.MAX_VALUE)
   void aRestoreTakesBackWhatOnlyTheLostHistoryWrote() throws Exception {
     var stock = new Stock("restored", "none");
-    var shared = new Stock("shared", "none");
+    var shared = new Stock("shared", "all");
     Path backup = dir.resolve("backup");
     stock.send(11, 21, 31);
     shared.send(11);
@@ -306,6 +385,8 @@ class RewindIT {
     assertThat(stock.topic()).containsExactly(11, 21, 31, 51).isEqualTo(stock.lake());
     assertThat(store.list(Layout.tables(stock.name), "")).isEmpty();
 
+    assertThat(run("upgrade", shared.name, "--from-epoch", 1, "--republish").err())
+        .contains("while it waits for a restore");
     Cli.Result asked = run("restore", shared.name, "--republish", "--inputs-whole");
     assertThat(asked.exit()).as(asked.toString()).isEqualTo(REFUSED);
     assertThat(asked.err()).containsOnlyOnce("another writer");
