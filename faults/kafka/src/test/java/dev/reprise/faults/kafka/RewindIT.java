@@ -234,10 +234,12 @@ class RewindIT {
         CREATE TRIGGER stall BEFORE INSERT ON stalled WHEN (nextval('writes') = 1) EXECUTE FUNCTION stall()
         """);
     var command =
-        new FutureTask<>(() -> run("upgrade", stock.name, "--from-epoch", epoch, "--republish"));
+        new FutureTask<>(() ->
+            run("upgrade", stock.name, "--from-epoch", epoch, "--republish", "--tables", "rewind"));
     Thread.startVirtualThread(command);
     String sleepers = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-    Rig.eventually(() -> !server.sql(sleepers).isEmpty());
+    Rig.eventually(() -> command.isDone() || !server.sql(sleepers).isEmpty());
+    assertThat(command.isDone() ? command.get() : null).as("the command's end").isNull();
     // The other places must take a fence too.
     Store store = rig.cluster.store();
     for (var output : rig.client.running(stock.name).outputs().entrySet()) {
