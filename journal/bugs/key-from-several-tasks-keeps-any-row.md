@@ -9,3 +9,5 @@
 **Why it is open.** If the rows come from different partitions, they have no order, and any result is that of some run. If they come from one, they had an order, which the shuffle gave up, as Flink's does. A shuffle by the table's key before the output would not bring it back, since the tasks race to that too. It would take the source's position in every record and staged row, which changes their formats. A stop would refuse sound pipelines, such as one whose tasks all write the same row. None of these was built.
 
 **Test.** The case `key-from-several-tasks-keeps-any-row.sh`, which is expected to fail.
+
+The last landing tried no fix either, for the same reasons. It mended only [a deletion that beat another spelling's row](copy-loses-rows-whose-keys-are-respelt.md).

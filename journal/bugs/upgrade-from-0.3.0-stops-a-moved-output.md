@@ -1,4 +1,6 @@
+# An upgrade from 0.3.0 stops an output whose files are moved
 
+**Open.** Release 0.3.0's leader is killed just after it has completed an upload to S3, and a reader takes the file. After the upgrade, the output asks once about that epoch. The case of this name shows it. The last landing made no attempt beyond the one below.
 
 ## The attempt
 

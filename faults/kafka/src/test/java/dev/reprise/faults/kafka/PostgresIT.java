@@ -65,7 +65,7 @@ class PostgresIT {
             CREATE TABLE db (n INT) WITH ('connector' = 'postgres-cdc', 'hostname' = '127.0.0.1', 'port' = '%d',
               'database-name' = 'postgres', 'schema-name' = 'public', 'table-name' = 'drilled', 'username' = 'postgres');
             CREATE TABLE topic (n INT) WITH ('connector' = 'kafka', 'topic' = 'drill-in', 'format' = 'json',
-              'properties.bootstrap.servers' = '%s', 'properties.group.id' = 'live', 'scan.startup.mode' = 'earliest-offset');
+              'properties.bootstrap.servers' = '%s', 'properties.group.id' = 'live', 'scan.startup.mode' = 'group-offsets', 'properties.auto.offset.reset' = 'earliest');
             CREATE TABLE copied (n INT) WITH ('connector' = 'filesystem', 'path' = '%s/drill', 'format' = 'debezium-json');
             INSERT INTO copied SELECT n FROM db UNION ALL SELECT n FROM topic;
             """
