@@ -155,7 +155,8 @@ final class RestoreCheck {
               objections.add(
                   "The store was not just moved: it lacks an epoch %d that %s committed. Leave out --moved."
                       .formatted(it.epoch(), it.pipeline())));
-      if (!history.ended() && sharesASlotOrGroup()) {
+      // A fork of a pipeline that has ended would read its slot.
+      if (history.ended() ? !sharedWithOriginal(Set.of()).isEmpty() : sharesASlotOrGroup()) {
         objections.add(
             "The store has a secret of its own, so its original may still be running, whose"
                 + " replication slot or consumer group this pipeline would take. Leave out"

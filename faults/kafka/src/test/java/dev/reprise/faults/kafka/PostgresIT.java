@@ -102,6 +102,19 @@ class PostgresIT {
       }
     }
     rig.client.cancel("drill");
+
+    reprise("backup", dir.resolve("ended"));
+    try (Store copy = Stores.open(dir + "/ended")) {
+      copy.delete(Secret.OBJECT);
+      reprise("cluster", "up", "--nodes=1", "--dir", dir.resolve("after"), "--store", copy.url());
+      try {
+        assertThatThrownBy(() -> reprise("restore", "drill", "--store", copy.url(), "--moved"))
+            .as("since a fork would take the slot")
+            .hasMessageContaining("replication slot or consumer group");
+      } finally {
+        reprise("cluster", "down", "--dir", dir.resolve("after"));
+      }
+    }
   }
 
   @Test
