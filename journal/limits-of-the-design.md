@@ -29,6 +29,7 @@ Capture may be skipped under storage pressure, if that is marked as a gap, and a
 So these later gaps last until the backlog of the pressure has drained, which includes a hold of up to 32 s after an abort. A pipeline whose nodes never ran out has none. `LateCaptureTest.captureIsBackWithinTwoEpochsOfThePressureEnding` covers the leader's part.
 
 `faults/run pressure` asks for more, which is two epochs. [One run](checks-of-the-contracts.md) took 5 in `no_room` and 9 in `full_directory`. The backlog may explain the first. The second has no known cause, and this argument does not cover it.
+At e00f6911d, with `--rate 20000` on three cores and the store in memory, one run of each took 1 epoch, and `throttled` passed too.
 
 ## Captures are lost with a node
 

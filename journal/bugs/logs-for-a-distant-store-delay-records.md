@@ -4,7 +4,7 @@
 
 **Found by** an independent reader, a model. The known issues had called it a limit of the design, since no sender can bound the delay and record everything. But the promise allows gaps, and forbids the delay.
 
-**How it shows.** A node logs 6 MB/s to a store that answers after 300 ms, with 2 s epochs. The link narrows to 200 kB/s, and serves what it has accepted in order. Output pauses for 24 s, against 3 s with no capture.
+**How it shows.** A node logs 6 MB/s to a store that answers after 300 ms, with 2 s epochs. The link narrows to 200 kB/s, and serves what it has accepted in order. Output pauses for 24 s, against 3 s with no capture. The case stops watching after 15 s.
 
 **Cause.** `LogAllowance` rises above what is safe in order to keep up. Here that needs at least 1.8 MB in flight, which is 9 s of the narrow link. Objects that hold 20 ms of logs can pass what is safe on a near store too.
 
@@ -20,7 +20,7 @@ Only the last keeps the promise, and it gives up recording on a store under no p
 It now keeps in flight only what is safe, or what the link has just carried in half an epoch. An object of over twice that waits while smaller ones pass. That ends when an upload shows that the link is wide, or the node stops, and at the latest two minutes after the abort, so a large object can still delay records that often.
 `UploadQueueTest.aLogThatWasCutForAWideLinkWaitsUntilTheLinkIsWideAgain` failed before that.
 
-The case does not show this gain, since its objects take only about an epoch each. Its pauses were 24, 2, 2, 2, 4, 4, 3 and 3 s before. They were 24, 2, 2, 2, 6, 4, 4 and 3 s with large objects held back, which is why the allowance is now held down too.
+The case does not show this gain, since its objects take only about an epoch each. Its pauses were 24, 2, 2, 2, 4, 4, 3 and 3 s before. They were 24, 2, 2, 2, 6, 4, 4 and 3 s with large objects held back, which is why the allowance is now held down too. The later pauses were not measured again.
 [The earlier case](accepted-logs-delay-records.md) still passes, with 4.2 s against 3.0.
 
 **Cost.** On a narrow link, captures with large objects stay pending for longer.
