@@ -20,7 +20,7 @@ If a versioned table's watermark is on one of its own columns, a deletion has th
 With the watermark on `source.timestamp`, the same changes gave the right rows.
 
 Keeping the version until the next one would mend an update that is written as a deletion and an insertion. But it would match rows during a real absence, and the operator can't tell the two apart.
-A fix needs each change's own time beside the row's, which changes the join's stored rows. That was not attempted.
+A fix needs each change's own time beside the row's, which changes the join's stored rows. That was not attempted, and [two simpler rules failed](bugs/deletion-erases-its-version.md).
 
 ## Files as people save them
 

@@ -9,6 +9,7 @@ import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.compile.stateful.DistinctRepeats;
 import dev.reprise.sql.compile.stateful.StatefulSteps;
 import dev.reprise.sql.compile.tables.TableReader;
 import dev.reprise.sql.compile.tables.TableWriter;
@@ -243,6 +244,8 @@ final class Translator implements Translation {
 
   private boolean hasRenewals(PlanStep step) {
     return (step instanceof PlanStep.Rank && !mayResend(step))
+        || ((step instanceof PlanStep.Rank || step instanceof PlanStep.Aggregate)
+            && DistinctRepeats.areIn(step.inputs().getFirst()))
         || step.inputs().stream().anyMatch(this::hasRenewals);
   }
 

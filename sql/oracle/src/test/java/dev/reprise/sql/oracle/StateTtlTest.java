@@ -122,6 +122,29 @@ class StateTtlTest {
     assertStillJoined(query);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT COUNT(*) FROM seen GROUP BY k | 3",
+        "SELECT COUNT(*) FROM (SELECT DISTINCT n + k FROM seen WHERE n > 0) | 3",
+        "SELECT SUM(c) FROM (SELECT COUNT(*) AS c FROM seen GROUP BY n) | 3",
+        "SELECT COUNT(*) FROM (SELECT n FROM seen UNION ALL SELECT MAX(n) FROM t WHERE n = 3 GROUP"
+            + " BY k) | 4",
+        "SELECT n FROM seen QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY n) = 1 | 1",
+        "SELECT SUM(n) FROM (SELECT n FROM seen QUALIFY ROW_NUMBER() OVER (PARTITION BY n ORDER BY"
+            + " k) = 1) | 6",
+        "SELECT SUM(n) FROM (SELECT n FROM seen QUALIFY ROW_NUMBER() OVER (ORDER BY n DESC) <= 2) |"
+            + " 5"
+      })
+  void aDistinctRowThatKeepsComingStaysInTotalsAndTops(String query, int last) {
+    String seen = "CREATE VIEW seen AS SELECT DISTINCT k, n FROM t;";
+    try (var test = TestPipeline.of(SqlScript.of(TABLES + seen + query))) {
+      sendSlowly(test, 1, 2, 1, 2, 1, 2, 1, 2, 3);
+      assertThat(test.lines("result")).last().isEqualTo("+I[" + last + "]");
+    }
+  }
+
   @Test
   void aRowThatStaysInATopStaysInLaterTotals() {
     String query =

@@ -45,10 +45,11 @@ final class GroupTranslator {
     }
     return t.flow(
             result.type(),
-            "GroupAggregate.%s(%s, %s, %s, %s, %s, (r, a, kind) -> %s)"
+            "GroupAggregate.%s(%s, %s, %s, %s, %s, %s, (r, a, kind) -> %s)"
                 .formatted(
                     single ? "ofOneRow" : "of",
                     RowKey.keyBy(input, step.keys()),
+                    DistinctRepeats.keyed(t, step.input(), input, step.keys()),
                     name,
                     t.ttl(),
                     totals,

@@ -46,7 +46,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
             result.type(),
             call.formatted(
                 topN(),
-                keyed(),
+                keyedWithRepeats(),
                 t.operator("top", kept() + " of each partition" + t.lifetime()),
                 result.token(),
                 skipping(),
@@ -83,7 +83,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
             result.type(),
             "Deduplication.best(%s, %s, %s, %s, %s, %s, (r, kind) -> %s)"
                 .formatted(
-                    keyed(),
+                    keyedWithRepeats(),
                     t.operator("top", "one row of each partition" + t.lifetime()),
                     t.ttl(),
                     input.row().token(),
@@ -163,6 +163,10 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
 
   private String kept() {
     return input.updates() ? "all rows" : "the first " + step.last() + " rows";
+  }
+
+  private String keyedWithRepeats() {
+    return keyed() + ", " + DistinctRepeats.keyed(t, step.input(), input, step.partition());
   }
 
   private String keyed() {

@@ -96,12 +96,13 @@ public final class Deduplication {
       BiPredicate<T, T> replaces,
       Class<O> resultType,
       Result<T, O> result) {
-    return best(records, name, StateTtl.NONE, type, replaces, resultType, result);
+    return best(records, null, name, StateTtl.NONE, type, replaces, resultType, result);
   }
 
-  /** The same, but a record is forgotten so long after it was kept. */
+  /** The same, but a record is forgotten so long after it was kept, or was among the repeats. */
   public static <K, T, O> Flow<O> best(
       KeyedFlow<K, T> records,
+      @Nullable KeyedFlow<K, T> repeats,
       String name,
       StateTtl ttl,
       Class<T> type,
@@ -110,6 +111,7 @@ public final class Deduplication {
       Result<T, O> result) {
     return ttl.process(
         records,
+        repeats,
         List.of(),
         name,
         type,
@@ -123,7 +125,13 @@ public final class Deduplication {
             Weights.emit(out, result.of(kept, RowKind.UPDATE_BEFORE));
             Weights.emit(out, result.of(copy(record, state), RowKind.UPDATE_AFTER));
           }
-        });
+        },
+        (repeat, state, out) -> {
+          if (repeat.equals(state.get()) && ttl.renew(state)) {
+            Weights.renew(out, result.of(repeat, RowKind.UPDATE_AFTER));
+          }
+        },
+        null);
   }
 
   /** A pipeline's own functions may change their records. A script's rows need no copies. */

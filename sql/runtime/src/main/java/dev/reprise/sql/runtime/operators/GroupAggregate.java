@@ -1,6 +1,8 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
+import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.RowKind;
@@ -26,9 +28,12 @@ public final class GroupAggregate {
 
   /**
    * A group whose last row is retracted is deleted. A retraction that finds no group is ignored.
+   *
+   * @param repeats rows that only renew their groups
    */
   public static <K, T, A, O> Flow<O> of(
       KeyedFlow<K, T> rows,
+      @Nullable KeyedFlow<K, T> repeats,
       String name,
       StateTtl ttl,
       Aggregator<T, A> aggregator,
@@ -36,11 +41,14 @@ public final class GroupAggregate {
       Result<T, A, O> result) {
     return ttl.process(
         rows,
+        repeats,
         aggregator.fields(),
         name,
         aggregator.type(),
         resultType,
-        updating(ttl, aggregator, resultType, result));
+        updating(ttl, aggregator, resultType, result),
+        (row, state, out) -> renew(ttl, result, row, state, out),
+        null);
   }
 
   /**
@@ -50,6 +58,7 @@ public final class GroupAggregate {
    */
   public static <K, T, A, O> Flow<O> ofOneRow(
       KeyedFlow<K, T> rows,
+      @Nullable KeyedFlow<K, T> repeats,
       String name,
       StateTtl ttl,
       Aggregator<T, A> aggregator,
@@ -58,6 +67,7 @@ public final class GroupAggregate {
     KeyedFlow.OnRecord<T, A, O> update = updating(ttl, aggregator, resultType, result);
     return ttl.process(
         rows,
+        repeats,
         aggregator.fields(),
         name,
         aggregator.type(),
@@ -73,9 +83,18 @@ public final class GroupAggregate {
             throw Accumulators.severalRows();
           }
         },
+        (row, state, out) -> renew(ttl, result, row, state, out),
         (_, _, _) -> {
           throw Accumulators.severalRows();
         });
+  }
+
+  private static <T, A, O> void renew(
+      StateTtl ttl, Result<T, A, O> result, T row, KeyState<A> state, Emitter<O> out) {
+    A totals = state.get();
+    if (totals != null && ttl.renew(state)) {
+      Weights.renew(out, result.of(row, totals, RowKind.UPDATE_AFTER));
+    }
   }
 
   private static <T, A, O> KeyedFlow.OnRecord<T, A, O> updating(
@@ -91,9 +110,7 @@ public final class GroupAggregate {
         return;
       }
       if (Weights.onlyRenews(row)) {
-        if (ttl.renew(state)) {
-          Weights.renew(out, result.of(row, before, RowKind.UPDATE_AFTER));
-        }
+        renew(ttl, result, row, state, out);
         return;
       }
       A after = aggregator.add(before, row, weight, state);

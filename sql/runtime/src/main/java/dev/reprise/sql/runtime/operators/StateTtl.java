@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
@@ -102,6 +103,35 @@ public record StateTtl(long millis) {
                 }
               }
             });
+  }
+
+  /** The same with a second flow, of the rows that an earlier DISTINCT drops. */
+  <K, T, S, O> Flow<O> process(
+      KeyedFlow<K, T> rows,
+      @Nullable KeyedFlow<K, T> repeats,
+      List<? extends StateField<?>> fields,
+      String name,
+      Class<S> stateType,
+      Class<O> resultType,
+      KeyedFlow.OnRecord<T, S, O> onRecord,
+      KeyedFlow.OnRecord<T, S, O> onRepeat,
+      KeyedFlow.@Nullable OnTimer<K, S, O> onTimer) {
+    if (repeats == null) {
+      return process(rows, fields, name, stateType, resultType, onRecord, onTimer);
+    }
+    return process(
+        rows.connect(repeats),
+        fields,
+        name,
+        stateType,
+        resultType,
+        (either, state, out) -> {
+          switch (either) {
+            case Either.Left(var row) -> onRecord.handle(row, state, out);
+            case Either.Right(var row) -> onRepeat.handle(row, state, out);
+          }
+        },
+        onTimer);
   }
 
   /**

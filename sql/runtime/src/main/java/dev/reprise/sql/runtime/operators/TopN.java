@@ -70,8 +70,19 @@ public record TopN<T>(
       String name,
       Class<O> resultType,
       Deduplication.Result<T, O> result) {
+    return members(records, null, name, resultType, result);
+  }
+
+  /** The same, with more records that only renew a key which has an equal one. */
+  public <K, O> Flow<O> members(
+      KeyedFlow<K, T> records,
+      @Nullable KeyedFlow<K, T> repeats,
+      String name,
+      Class<O> resultType,
+      Deduplication.Result<T, O> result) {
     return tracking(
         records,
+        repeats,
         name,
         resultType,
         (record, _, kind) -> result.of(record, kind),
@@ -88,8 +99,19 @@ public record TopN<T>(
   /** Updates each rank whose record has changed. So one record may change {@code limit} results. */
   public <K, O> Flow<O> ranked(
       KeyedFlow<K, T> records, String name, Class<O> resultType, Result<T, O> result) {
+    return ranked(records, null, name, resultType, result);
+  }
+
+  /** The same, with more records that only renew a key which has an equal one. */
+  public <K, O> Flow<O> ranked(
+      KeyedFlow<K, T> records,
+      @Nullable KeyedFlow<K, T> repeats,
+      String name,
+      Class<O> resultType,
+      Result<T, O> result) {
     return tracking(
         records,
+        repeats,
         name,
         resultType,
         result,
@@ -179,22 +201,28 @@ public record TopN<T>(
 
   private <K, O> Flow<O> tracking(
       KeyedFlow<K, T> records,
+      @Nullable KeyedFlow<K, T> repeats,
       String name,
       Class<O> resultType,
       Result<T, O> result,
       Watcher<T, O> watcher) {
     StateField<SortedMapState<byte[], T>> field = field();
+    KeyedFlow.OnRecord<T, Cutoff, O> renew =
+        (record, state, out) -> {
+          if (placeOf(Weights.inserted(record), state.get(field)) != null && ttl.renew(state)) {
+            resend(state.get(field), result, out);
+          }
+        };
     return ttl.process(
         records,
+        repeats,
         List.of(field),
         name,
         Cutoff.class,
         resultType,
         (record, state, out) -> {
           if (Weights.onlyRenews(record)) {
-            if (ttl.renew(state)) {
-              resend(state.get(field), result, out);
-            }
+            renew.handle(record, state, out);
             return;
           }
           Cutoff before = state.get();
@@ -202,7 +230,9 @@ public record TopN<T>(
           if (before != null && ttl.prolongs(state, before)) {
             resend(state.get(field), result, out);
           }
-        });
+        },
+        renew,
+        null);
   }
 
   /** The whole top lasts longer now, so later operators' copies of it must too. */

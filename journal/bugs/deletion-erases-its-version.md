@@ -1,0 +1,19 @@
+# A deletion erases its version in a temporal join (open)
+
+**Found by** an independent check, by a model, as a lead. The case is `faults/known/sql/deletion-erases-its-version.sh`.
+
+**How it shows.** A row finds no version, though there was one at its time.
+
+**Cause.** If the table's watermark is on one of its own columns, a deletion carries its old row's time, and so replaces that version.
+
+**What was tried.** A rate of second 1 was deleted, and in a second run also made again at second 20. Orders came at seconds 1 and 12. Both runs gave these rows in the test kit.
+
+| Rule in `TemporalJoins.asOf` | Second 1 | Second 12 | It is wrong if the rate was deleted |
+|---|---|---|---|
+| Today's | No rate | No rate | At any later time |
+| The deletion counts 1 ms after its old row | The rate | No rate | After second 12 |
+| The version lasts until the next one | The rate | The rate | Before second 12. A key that is deleted for good would match for ever. |
+
+**Why neither was kept.** Each gives the order of the version's own second its rate, which is all that the case asks, but each only moves the guess. A deletion at second 5 and one at second 15 give the same input, and need different answers. So no rule is right for changes that have no time of their own.
+
+**What was not tried.** Debezium's own changes have `source.ts_ms`, which could date the deletion. But nothing says that the column goes by that clock, or in which zone, and the join's stored rows would change. A table that declares this, by putting its watermark on that time, already gets the right rows.
