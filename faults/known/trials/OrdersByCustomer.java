@@ -10,8 +10,15 @@ public final class OrdersByCustomer implements PipelineDefinition {
 
   @Override
   public void define(Pipeline pipeline) {
-    pipeline.read("orders", Order.class).untimed() /* STEP */ .keyBy(String.class, it -> it.customer())
-        .process("count", Long.class, Counted.class, (it, state, out) -> out.emit(new Counted(it.id(), state.set(state.orElse(0L) + 1))))
+    pipeline
+        .read("orders", Order.class)
+        .untimed() /* STEP */
+        .keyBy(String.class, it -> it.customer())
+        .process(
+            "count",
+            Long.class,
+            Counted.class,
+            (it, state, out) -> out.emit(new Counted(it.id(), state.set(state.orElse(0L) + 1))))
         .writeTo("counts");
   }
 }

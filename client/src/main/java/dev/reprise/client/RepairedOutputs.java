@@ -72,7 +72,8 @@ final class RepairedOutputs implements CorrectionSorter.Places {
   public boolean hasOtherWriters(String output) throws IOException {
     Plan.Tenancy tenancy = plan.tenancyOf(output);
     return tenancy == Plan.Tenancy.SHARED_ROWS
-        || tenancy == Plan.Tenancy.SHARED_RECORDS || (submission.outputs().containsKey(output)
+        || tenancy == Plan.Tenancy.SHARED_RECORDS
+        || (submission.outputs().containsKey(output)
             && ask(new Question(output, true)).hasOtherWriters());
   }
 

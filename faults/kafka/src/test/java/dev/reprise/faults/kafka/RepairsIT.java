@@ -122,14 +122,19 @@ class RepairsIT {
   @Test
   void nothingIsDeletedFromAFilledTableThatTheRepairMovesTo() throws Exception {
     server.sql(
-        "CREATE TABLE former (id text PRIMARY KEY, n bigint); CREATE TABLE latter (LIKE former INCLUDING ALL); INSERT INTO latter VALUES ('a', 1)");
-    String script = table("o", "former", "n") + "INSERT INTO o SELECT id, n FROM events WHERE n > %d;";
+        "CREATE TABLE former (id text PRIMARY KEY, n bigint); CREATE TABLE latter (LIKE former"
+            + " INCLUDING ALL); INSERT INTO latter VALUES ('a', 1)");
+    String script =
+        table("o", "former", "n") + "INSERT INTO o SELECT id, n FROM events WHERE n > %d;";
     submit("moving", script.formatted(0), "a", 5);
     awaitRows("former", "a|5");
     assertThat(repair(script.formatted(10), 1, "--stop")).as(said).isZero();
-    String moved = "--out=o=" + rig.client.running(name).outputs().get("o").replace("former", "latter");
+    String moved =
+        "--out=o=" + rig.client.running(name).outputs().get("o").replace("former", "latter");
 
-    assertThat(run("upgrade", name, "--repair", mended, "--apply", moved)).as(said).isEqualTo(CANNOT_VERIFY);
+    assertThat(run("upgrade", name, "--repair", mended, "--apply", moved))
+        .as(said)
+        .isEqualTo(CANNOT_VERIFY);
 
     resumeWith("c", 60);
     awaitRows("latter", "a|1", "c|60");
