@@ -30,6 +30,6 @@ One CSV sample was read in 63 forms, and one of JSON in 50, each with and withou
 |---|---|
 | CSV with a space after each separator | Text keeps the space, which in CSV is part of its cell. |
 | A CSV row of separators alone | It is a row of NULLs, empty text and `FALSE`. A table writes a row of NULLs so, and must read it back. |
-| With the option: a header, or a title whose words fall in a column of text | It is a row. |
+| With the option: a header, a title that is padded with separators, or a title or `sep=,` with a cell in a column of text | It is a row. |
 
 Other titles, full-width digits, and JSON with `NaN` or a last comma were [mended](bugs/title-line-becomes-a-row.md).
