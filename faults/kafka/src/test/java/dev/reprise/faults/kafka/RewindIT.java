@@ -248,10 +248,10 @@ class RewindIT {
     }
 
     rig.client.resume(stock.name);
-    stock.send(13);
+    stock.send(23);
     assertThat(server.sql(sleepers)).isEmpty();
     assertThat(command.get().exit()).isNotZero();
-    stock.assertEverywhere(13);
+    stock.assertEverywhere(12, 23);
     assertThat(store.list(Layout.rewinds(stock.name), "")).isEmpty();
     rig.client.cancel(stock.name);
   }
