@@ -8,7 +8,7 @@
 
 **Fix.** If a place has no mark under the name, `LostNamesake` reads those of every family, and looks for the name in them. PostgreSQL, Kafka and Iceberg can list theirs.
 
-**Test.** The second case of `FamilyPlacesTest.aPipelineThatARestoreHasLostIsNotSubmittedToItsPlaceAgainUnasked`.
+**Test.** The second case of `FamilyPlacesTest.aPipelineThatARestoreHasLostIsNotSubmittedToItsPlaceAgainUnasked`. The test was written with the fix, and not run without it. The original script showed the failure.
 
 **What failed on the way.** Nothing. Reading every family's marks always would ask again after `--republish`, since the lost mark stays.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Where a column may merge spellings, each task's last row is found first, and among an epoch's tasks a row beats a deletion. Tasks have no order, so that is always one of the right results. Such a column is now set too, if the user may update it.
 
-**Test.** `PostgresSinkTest.aKeyThatIsRespeltKeepsItsRowWhicheverTaskDeletesTheOldSpelling`.
+**Test.** `PostgresSinkTest.aKeyThatIsRespeltKeepsItsRowWhicheverTaskDeletesTheOldSpelling`. The test was written with the fix, and not run without it. The original script showed the failure.
 
 **What failed on the way.** Letting a deletion take only its own spelling was dropped on paper, since a pipeline may rely on deleting `ANN` by `ann`.
 

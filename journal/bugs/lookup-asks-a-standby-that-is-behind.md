@@ -8,7 +8,7 @@
 
 **Fix.** It is now `preferPrimary`, unless the URL says otherwise.
 
-**Test.** `PostgresFinderTest.ofSeveralServersThePrimaryIsAsked`.
+**Test.** `PostgresFinderTest.ofSeveralServersThePrimaryIsAsked`. The test was written with the fix, and not run without it. The original script showed the failure.
 
 **What failed on the way.** Nothing. `primary` would have stopped the lookups that name only a standby.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Whatever suspends the tokens also notes that a new secret is due. A node changes it once it has joined, so it still has the old one for as long as it needs to recognise its original's controller. If no node knew of the restore, `reprise restore` changes it. The generation leaps at random, so that a process with a lost history's secret reads the store again.
 
-**Test.** `RestoredTokensTest.aSecretThatWasReplacedDoesNotComeBack`.
+**Test.** `RestoredTokensTest.aSecretThatWasReplacedDoesNotComeBack`. The test was written with the fix, and not run without it. The original script showed the failure.
 
 **What failed on the way.** The first version did not take a backup with no pipelines and no tokens for a copy.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An input counts from the first version that read it, and a new partition from its beginning. A topic must have the cursor's id, and reach its offset. A node lists a bounded folder. A new place counts no keys.
 
-**Test.** `RewindIT.noRowIsTakenBackWhoseInputHasGone`. Only the tester's script shows the new table.
+**Test.** `RewindIT.noRowIsTakenBackWhoseInputHasGone`. Only the tester's script shows the new table. The test was written with the fix, and not run without it. The original script showed the failure.
 
 **What is left.** A bounded folder's files are compared by name, or by number if they are planned in ranges, and not by content. An Iceberg input is not checked, nor is a server that does not answer.
 

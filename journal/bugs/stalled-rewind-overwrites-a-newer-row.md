@@ -8,7 +8,7 @@
 
 **Fix.** The node notes its rewind in the store before that check, and deletes the note once the place has confirmed it. A leader reads the notes before an attempt's first output, and answers each with an empty epoch of the rewind's publisher (`OpenRewind`). So each sink's own fence does the work: PostgreSQL ends the session, Kafka fences the producer, and Iceberg's commit finds another epoch.
 
-**Test.** `RewindIT.aPipelineThatGoesOnShutsOutARewindThatHasStalled`. It stalls a rewind only in PostgreSQL. For Kafka and Iceberg it shows only that they take the empty epoch.
+**Test.** `RewindIT.aPipelineThatGoesOnShutsOutARewindThatHasStalled`. It stalls a rewind only in PostgreSQL. For Kafka and Iceberg it shows only that they take the empty epoch. The test was written with the fix, and not run without it. The original script showed the failure.
 
 **What failed on the way.** Two designs were dropped on paper. A lock shared with the pipeline's writes would have served only PostgreSQL. A fence in `resume` would have missed the other ways in which a pipeline goes on.
 

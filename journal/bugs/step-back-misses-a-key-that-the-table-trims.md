@@ -8,7 +8,7 @@
 
 **Fix.** A sink says whether it may alter keys, which PostgreSQL does for a bounded type or a trigger that runs before each row. If such a table lacks a key that was written to it, it is treated like one that rounds its keys: all its keys are compared, and the captured output is written again in order.
 
-**Test.** `RewindIT.aStepBackFindsTheKeysThatATableHasTrimmed`.
+**Test.** `RewindIT.aStepBackFindsTheKeysThatATableHasTrimmed`. The test was written with the fix, and not run without it. The original script showed the failure.
 
 **What failed on the way.** Treating every such table so was dropped on paper. A `varchar(255)` key and a trigger for `updated_at` are common, and each step back would have written all their rows again.
 

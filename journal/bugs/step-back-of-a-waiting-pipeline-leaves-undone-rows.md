@@ -8,7 +8,7 @@
 
 **Fix.** Such a step back is refused until the pipeline has been restored, unless it has `--tables keep`. The table must be put back after the old version's last epoch is out, and nothing is published while the pipeline waits.
 
-**Test.** One more assertion in `RewindIT.aRestoreTakesBackWhatOnlyTheLostHistoryWrote`.
+**Test.** One more assertion in `RewindIT.aRestoreTakesBackWhatOnlyTheLostHistoryWrote`. The test was written with the fix, and not run without it. The original script showed the failure.
 
 **What failed on the way.** Nothing. Having the restore do both was not tried.
 
