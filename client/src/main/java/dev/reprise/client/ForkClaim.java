@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A fork's place in line. No manifest shows a fork until its leader has taken it, so each first
  * creates the next of its family's numbered notes. Of two that would write to one place, the second
  * then meets the first. The number also gives the fork attempts, and so ids of records, of its own.
+ * A step back to new places joins the same line.
  */
 final class ForkClaim {
   /** By then, a command that has made a note has either reached a leader or given up. */
@@ -32,7 +33,8 @@ final class ForkClaim {
   private static final long FORKS = 9_000;
 
   /**
-   * {@code outputs} is emptied if the fork is refused, since a number must not become free.
+   * {@code outputs} is emptied if the fork is refused or the step back is over, since a number must
+   * not become free.
    *
    * @param origin the pipeline that is forked, if it has no family
    */
@@ -41,7 +43,8 @@ final class ForkClaim {
       String request,
       List<String> outputs,
       long madeMillis,
-      @Nullable String origin) {}
+      @Nullable String origin,
+      boolean stepsBack) {}
 
   /** Its result is the number of the fork's note. */
   record Take(
@@ -56,7 +59,8 @@ final class ForkClaim {
               request,
               outputs,
               System.currentTimeMillis(),
-              notes.equals(OF_NO_FAMILY) ? origin : null);
+              notes.equals(OF_NO_FAMILY) ? origin : null,
+              pipeline.equals(origin));
       for (long number = 1; ; number++) {
         String name = notes + Layout.number(number);
         Note earlier = read(store, name);
@@ -69,8 +73,12 @@ final class ForkClaim {
         }
         if (!republish && bars(store, earlier, own)) {
           throw new IllegalArgumentException(
-              "the fork %s is being started, and would write the same records to the same place. Give each output another place with --out NAME=URL, or allow that with --republish. If that command was interrupted, repeat it under the same name, or wait %d minutes"
-                  .formatted(earlier.fork, LASTS.toMinutes()));
+              "%s, and would write the same records to the same place. Give each output another place with --out NAME=URL, or allow that with --republish. If that command was interrupted, repeat it under the same name, or wait %d minutes"
+                  .formatted(
+                      earlier.stepsBack
+                          ? earlier.fork + " is stepping back"
+                          : "the fork " + earlier.fork + " is being started",
+                      LASTS.toMinutes()));
         }
       }
     }
@@ -84,7 +92,8 @@ final class ForkClaim {
       Note own = read(store, name);
       if (own != null && own.fork.equals(pipeline) && own.request.equals(request)) {
         store.put(
-            name, ByteBuffer.wrap(Json.bytes(new Note(pipeline, request, List.of(), 0, null))));
+            name,
+            ByteBuffer.wrap(Json.bytes(new Note(pipeline, request, List.of(), 0, null, false))));
       }
       return 0;
     }
@@ -120,7 +129,8 @@ final class ForkClaim {
         && earlier.outputs.stream()
             .map(OutputPlaces::locate)
             .anyMatch(it -> own.outputs.stream().map(OutputPlaces::locate).anyMatch(it::mayBe))
-        && new Manifest(store, earlier.fork).read().state() == History.State.ABSENT;
+        && (earlier.stepsBack
+            || new Manifest(store, earlier.fork).read().state() == History.State.ABSENT);
   }
 
   /**

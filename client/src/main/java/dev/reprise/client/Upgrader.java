@@ -173,6 +173,9 @@ final class Upgrader {
   private PipelineStatus run(Path jar) throws IOException {
     PipelineStatus status = request(jar);
     beginNewInputs.run();
+    if (claim != null && !forks) { // The manifest now shows its places.
+      claim.release(client, store);
+    }
     return status;
   }
 
@@ -344,9 +347,23 @@ final class Upgrader {
       throw e;
     }
     beginNewInputs = InputBeginning.of(client, submission, plan, carriedOn);
-    boolean asked = !forks;
+    boolean asked = false;
     try {
+      if (forks || (rewinds && !change.republish())) {
+        claim =
+            new ForkClaim(
+                client,
+                store,
+                new ForkClaim.Take(
+                    name,
+                    own.pipeline(),
+                    id,
+                    List.copyOf(job.outputs().values()),
+                    change.republish()));
+        checkRepublishing(job, start, own);
+      }
       if (!forks) {
+        asked = true;
         if (onceChecked != null) {
           onceChecked.run();
         }
@@ -360,17 +377,6 @@ final class Upgrader {
                 request,
                 () -> tables.isNeeded() ? stepBack(request, tables) : client.ask(request));
       }
-      claim =
-          new ForkClaim(
-              client,
-              store,
-              new ForkClaim.Take(
-                  name,
-                  own.pipeline(),
-                  id,
-                  List.copyOf(job.outputs().values()),
-                  change.republish()));
-      checkRepublishing(job, start, own);
       tables.run(history.lastEpoch(), Pedigree.FIRST_TIMELINE, 1);
       asked = true;
 
@@ -819,6 +825,12 @@ final class Upgrader {
   }
 
   private void checkRedirects(Job job) {
+    redirected(job)
+        .forEach((output, upTo) -> {
+          if (!forks && (change.fromEpoch() > 0 || change.redirected().contains(output))) {
+            UndoneRedirects.refuse(history, output, upTo, change.fromEpoch());
+          }
+        });
     for (PlaceSurvey.Place was : PlaceSurvey.placesAhead(history)) {
       String is = job.outputs().get(was.output());
       if (is != null

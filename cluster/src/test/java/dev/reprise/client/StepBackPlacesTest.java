@@ -1,0 +1,132 @@
+package dev.reprise.client;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.cluster.node.Node;
+import dev.reprise.cluster.pipelines.Tabling;
+import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The new place of a step back gets the same records by no other way, unless that is allowed. */
+@Tag("slow")
+class StepBackPlacesTest {
+  @TempDir Path dir;
+  private Store store;
+  private Node node;
+  private ClusterClient client;
+
+  @BeforeEach
+  void publishOne() throws Exception {
+    Files.createDirectory(dir.resolve("in"));
+    send("a");
+    store = Stores.open(dir + "/store");
+    node = Node.start(Node.Options.local(store.url(), dir.resolve("node")));
+    client = ClusterClient.connect(store);
+    client.submit(
+        new Job(
+            "p",
+            PipelineJar.of(dir, Tabling.class),
+            Map.of("output", "out"),
+            Map.of("rows", dir + "/in?follow=true"),
+            Map.of("out", dir + "/old"),
+            1,
+            Duration.ofMillis(100),
+            null));
+    awaitPublished(1);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    try (var _ = store;
+        var _ = node) {
+      client.close();
+    }
+  }
+
+  private void send(String file) throws Exception {
+    Path hidden = Files.writeString(dir.resolve("next"), "{\"n\":" + file.length() + "}\n");
+    Files.move(hidden, dir.resolve("in/" + file + ".jsonl"));
+  }
+
+  private History history() throws Exception {
+    return new Manifest(store, "p").read();
+  }
+
+  private void awaitPublished(long records) throws Exception {
+    eventually(() -> client.status("p").sourceRecords() == records);
+    long epoch = client.status("p").epoch();
+    eventually(() -> history().published() >= epoch);
+  }
+
+  private Upgrade toNewPlace(long fromEpoch, boolean republish) {
+    return new Upgrade(
+        null,
+        Map.of(),
+        Map.of(),
+        Map.of("out", dir + "/new"),
+        0,
+        null,
+        it -> it,
+        List.of(),
+        fromEpoch,
+        republish,
+        List.of(),
+        List.of());
+  }
+
+  @Test
+  void undoneEpochsAreRedirectedOnlyIfRepeatsAreAllowed() throws Exception {
+    Files.move(dir.resolve("old"), dir.resolve("gone"));
+    send("bb");
+    eventually(() -> history().sourceRecords() == 2);
+    List<String> out = List.of("out");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.upgrade("p", toNewPlace(1, false).redirecting(out)))
+        .withMessageContaining("twice");
+    client.upgrade("p", toNewPlace(1, false));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.upgrade("p", toNewPlace(0, false).redirecting(out)))
+        .withMessageContaining("twice");
+
+    client.upgrade("p", toNewPlace(0, true).redirecting(out));
+    awaitPublished(2);
+  }
+
+  @Test
+  void aForkIsRefusedThePlaceOfAStepBackThatIsUnderWay() throws Exception {
+    new Upgrader(client, store, history(), "p", toNewPlace(1, false))
+        .onceChecked(() ->
+            assertThatIllegalArgumentException()
+                .isThrownBy(() -> client.fork("p", "q", toNewPlace(1, false)))
+                .withMessageContaining("p is stepping back"))
+        .run();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("p", "q", toNewPlace(1, false)))
+        .withMessageContaining("would get again");
+  }
+
+  @Test
+  void aStepBackIsRefusedThePlaceOfAForkThatOvertookIt() throws Exception {
+    Upgrader step =
+        new Upgrader(client, store, history(), "p", toNewPlace(1, false))
+            .checking(_ -> client.fork("p", "q", toNewPlace(1, false)));
+    assertThatIllegalArgumentException()
+        .isThrownBy(step::run)
+        .withMessageContaining("what q writes there");
+  }
+}
