@@ -1,6 +1,6 @@
 package dev.reprise.client;
 
-import static dev.reprise.cluster.node.TestCluster.eventually;
+import static dev.reprise.fixtures.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.cluster.node.Node;
@@ -67,9 +67,9 @@ class StepBackPlacesTest {
   }
 
   private void awaitPublished(long records) throws Exception {
-    eventually(() -> client.status("p").sourceRecords() == records);
+    eventually("the records", () -> client.status("p").sourceRecords() == records);
     long epoch = client.status("p").epoch();
-    eventually(() -> history().published() >= epoch);
+    eventually("their output", () -> history().published() >= epoch);
   }
 
   private Upgrade toNewPlace(long fromEpoch, boolean republish) {
@@ -92,7 +92,7 @@ class StepBackPlacesTest {
   void undoneEpochsAreRedirectedOnlyIfRepeatsAreAllowed() throws Exception {
     Files.move(dir.resolve("old"), dir.resolve("gone"));
     send("bb");
-    eventually(() -> history().sourceRecords() == 2);
+    eventually("the commit", () -> history().sourceRecords() == 2);
     List<String> out = List.of("out");
 
     assertThatIllegalArgumentException()

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
 /** Nodes in this JVM, with real sockets and a directory store. */
-public final class TestCluster implements AutoCloseable {
+final class TestCluster implements AutoCloseable {
   private static final int WORDS = 101;
 
   /** No test here injects silence, so only a busy machine could. */
@@ -54,7 +54,7 @@ public final class TestCluster implements AutoCloseable {
     eventually(() -> liveNodes(client) == size);
   }
 
-  public static void eventually(Callable<Boolean> condition) throws Exception {
+  static void eventually(Callable<Boolean> condition) throws Exception {
     Await.eventually("a condition", condition::call);
   }
 
