@@ -1,11 +1,15 @@
-# An upgrade drops the standby from a URL
+# An upgrade dropped the standby from a URL
 
-**Found by** the last landing's tester of SQL and connectors, a model. It is open.
+**Found by** a tester of the fourth landing, a model.
 
-**How it shows.** `submit --out` adds a standby and an option to the script's server. An upgrade with the same script drops both in silence.
+**How it showed.** `submit --out` added a standby and an option to the script's server. An upgrade with the same script dropped both in silence.
 
-**Cause.** `ScriptUrls.output` compares places as text, but the refusal goes by `Location`, for which a shared server is the same place.
+**Cause.** `ScriptUrls.output` compared places as text, but the refusal goes by `Location`, for which a shared server is the same place.
 
-**Why it is open.** It was found minutes before the last landing closed, and no fix was tried.
+**Fix.** It asks `Location` too.
 
-**Test.** The case `upgrade-drops-the-standby-from-a-url.sh`, which is expected to fail.
+**Test.** `ScriptUrlsTest.anOutputKeepsAServerThatACommandAddedToItsPlace`, written first and seen to fail.
+
+**What failed on the way.** Nothing.
+
+**Cost.** None.

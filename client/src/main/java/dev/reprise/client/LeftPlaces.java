@@ -32,6 +32,16 @@ import org.jspecify.annotations.Nullable;
 record LeftPlaces(List<String> urls, @Nullable List<Reached> reached) {
   record Reached(String input, String partition, long records) {}
 
+  /** Stands for all partitions, and for the followed files that have left their folders too. */
+  private static final List<String> EVERYTHING = List.of("", "");
+
+  /** How far a pipeline has read, in each partition and in all. */
+  static Map<List<String>, Long> progress(History history) {
+    Map<List<String>, Long> read = lines(history.committed().plan(), history.snapshots());
+    read.put(EVERYTHING, history.sourceRecords());
+    return read;
+  }
+
   /** How many records have been read, by input and partition. */
   static Map<List<String>, Long> lines(Plan plan, List<TaskSnapshot> snapshots) {
     Map<List<String>, Long> lines = new HashMap<>();
@@ -93,7 +103,13 @@ record LeftPlaces(List<String> urls, @Nullable List<Reached> reached) {
     for (long number = history.lastEpoch(); number < now.lastEpoch(); number++) {
       Epoch before = now.epoch(number).orElse(null);
       if (before != null && now.epoch(number + 1).filter(StartingPoint::isCopy).isPresent()) {
-        new LeftPlaces(left, after(before, store, now).reached).write(store, note);
+        List<Reached> shown = after(before, store, now).reached;
+        if (shown != null) {
+          List<Reached> reached = new ArrayList<>(shown);
+          reached.add(
+              new Reached(EVERYTHING.getFirst(), EVERYTHING.getLast(), history.sourceRecords()));
+          new LeftPlaces(left, reached).write(store, note);
+        }
         break;
       }
     }

@@ -25,8 +25,7 @@ record MoveCheck(
     History history = new Manifest(store, pipeline).read();
     // Redirected epochs take their records along, so the output is not as far as the pipeline.
     boolean lags = redirected.stream().anyMatch(it -> history.published(it) < history.lastEpoch());
-    Map<List<String>, Long> reached =
-        lags ? Map.of() : LeftPlaces.lines(history.committed().plan(), history.snapshots());
+    Map<List<String>, Long> reached = lags ? Map.of() : LeftPlaces.progress(history);
     List<OutputPlaces> ahead =
         new ArrayList<>(List.of(LeftPlaces.aheadOf(reached, store, history)));
     for (OutputPlaces relative : OutputPlaces.ofRelatives(store, inputs, history)) {
@@ -46,11 +45,7 @@ record MoveCheck(
   /** For a fork that carries on from the pipeline, and so is no further than that was. */
   void refuseLeftPlaces(Store store, MarkSurvey.Reader marks, History history) throws IOException {
     refuseMovesTo(
-        LeftPlaces.aheadOf(
-            LeftPlaces.lines(history.committed().plan(), history.snapshots()), store, history),
-        store,
-        marks,
-        history);
+        LeftPlaces.aheadOf(LeftPlaces.progress(history), store, history), store, marks, history);
   }
 
   private void refuseMovesTo(

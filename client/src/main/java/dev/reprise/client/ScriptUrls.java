@@ -4,6 +4,7 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.connect.UrlParts;
 import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.runtime.planning.UpgradeCheck;
+import dev.reprise.store.Location;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.Submission;
@@ -192,6 +193,7 @@ public final class ScriptUrls {
     // A fork of a trial must not fall back to the script's place, which may be production's.
     boolean stays =
         has.place().equals(says.place())
+            || Location.of(has.toString()).isSurely(Location.of(url))
             || (forks && before != null && UrlParts.of(before).place().equals(says.place()));
     if (!stays || (before == null && !isSameText)) {
       return url;

@@ -144,4 +144,14 @@ class ScriptUrlsTest {
     ScriptUrls.refuseGuesses(
         running, script("new", "/in?idle=5s&serial=true"), false, GivenUrls.NONE);
   }
+
+  @Test
+  void anOutputKeepsAServerThatACommandAddedToItsPlace() {
+    String withStandby = "postgres://a:1,b:2/db/t?refused=set-aside";
+    String said = "postgres://a:1/db/t";
+    assertThat(after(said, withStandby, said, false).outputs()).containsEntry("t", withStandby);
+    String edited = "postgres://a:1,c:3/db/t";
+    assertThat(after(said, withStandby, edited, false).outputs())
+        .containsEntry("t", edited + "?refused=set-aside");
+  }
 }

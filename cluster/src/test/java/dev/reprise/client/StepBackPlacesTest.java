@@ -129,4 +129,21 @@ class StepBackPlacesTest {
         .isThrownBy(step::run)
         .withMessageContaining("what q writes there");
   }
+
+  @Test
+  void aPlaceIsAheadByTheRecordsOfFilesThatHaveLeftTheirFolderToo() throws Exception {
+    Path archived = Files.move(dir.resolve("in/a.jsonl"), dir.resolve("archived"));
+    eventually("the file to be missed", () -> history().departedRecords() == 1);
+    client.stop("p");
+    Files.move(archived, dir.resolve("in/a.jsonl"));
+    client.upgrade("p", toNewPlace(1, false));
+    Upgrade back = Upgrade.of(null, Map.of(), Map.of("out", dir + "/old"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.upgrade("p", back))
+        .withMessageContaining("before it stepped back");
+    client.resume("p");
+    awaitPublished(1);
+    client.upgrade("p", back);
+  }
 }

@@ -12,7 +12,6 @@ import dev.reprise.client.RestoreChoice;
 import dev.reprise.client.Restorer;
 import dev.reprise.protocol.access.AccessToken;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoreHome;
 import dev.reprise.store.Stores;
 import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.Manifest;
@@ -132,7 +131,7 @@ public final class RestoreCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             store.url() + " has no pipelines; copy a backup there with --from BACKUP");
       }
-      StoreHome.abandon(store);
+      StoreCopy.declareRestored(store);
       return awaitNodes();
     }
   }

@@ -198,7 +198,22 @@ public final class StoreCopy {
    */
   public static void noteNewSecret(Store store) throws IOException {
     if (!Manifest.pipelines(store).isEmpty()) {
-      store.put(APART, ByteBuffer.wrap(StoreHome.of(store).getBytes(UTF_8)));
+      setApart(store);
+    }
+  }
+
+  private static void setApart(Store store) throws IOException {
+    store.put(APART, ByteBuffer.wrap(StoreHome.of(store).getBytes(UTF_8)));
+  }
+
+  /**
+   * Makes a store count as a copy of itself, which stays apart if it was. No node may be running.
+   */
+  public static void declareRestored(Store store) throws IOException {
+    boolean apart = isSetApart(store);
+    StoreHome.abandon(store);
+    if (apart) {
+      setApart(store);
     }
   }
 

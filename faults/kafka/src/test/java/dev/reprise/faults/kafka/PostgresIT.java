@@ -107,6 +107,9 @@ class PostgresIT {
     try (Store copy = Stores.open(dir + "/ended")) {
       copy.delete(Secret.OBJECT);
       reprise("cluster", "up", "--nodes=1", "--dir", dir.resolve("after"), "--store", copy.url());
+      reprise("cluster", "down", "--dir", dir.resolve("after"));
+      reprise("restore", "--store", copy.url()); // It must not forget that the copy is apart.
+      reprise("cluster", "up", "--nodes=1", "--dir", dir.resolve("after"), "--store", copy.url());
       try {
         assertThatThrownBy(() -> reprise("restore", "drill", "--store", copy.url(), "--moved"))
             .as("since a fork would take the slot")

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLWarning;
 
 /**
  * Brings a table up to an epoch in one transaction, which also notes that epoch. So a reader sees
@@ -95,9 +97,18 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
     Sql.run(connection, BEGIN);
   }
 
+  /** A commit whose wait for a synchronous standby is cancelled succeeds, with only a warning. */
   private static void commit(Connection connection) throws SQLException {
+    Sql.run(connection, "SET LOCAL client_min_messages = warning");
+    connection.clearWarnings();
     connection.commit();
     connection.setAutoCommit(true);
+    for (SQLWarning it = connection.getWarnings(); it != null; it = it.getNextWarning()) {
+      if (it instanceof PSQLWarning warning
+          && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
+        throw new SQLException("the synchronous standby may lack a commit: " + it.getMessage());
+      }
+    }
   }
 
   @Override

@@ -133,6 +133,26 @@ class PostgresSinkTest {
     }
   }
 
+  @Test
+  void aCommitWhoseWaitForTheStandbyIsCancelledDoesNotCount() throws Exception {
+    server.sql("CREATE TABLE t (id int8, name text)");
+    publish(sink("t"), Format.json(), Person.class, List.of(new Person(1, "a")));
+    try (var sink = (BatchSink) sink("t")) {
+      var asked = new FutureTask<>(() -> sink.lastPublished("p-1"));
+      awaitStandbys("absent");
+      try {
+        Thread.ofPlatform().start(asked);
+        while (!asked.isDone()) {
+          server.sql(
+              "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+        }
+        assertThatThrownBy(asked::get).hasMessageContaining("standby may lack");
+      } finally {
+        awaitStandbys("");
+      }
+    }
+  }
+
   /** A reload would take effect only some time later. */
   private static void awaitStandbys(String names) throws IOException {
     server.sql("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");

@@ -1,0 +1,15 @@
+# An archived file hid that a place was ahead
+
+**Found by** a tester of the fourth landing, a model.
+
+**How it showed.** A followed file was read, archived, and put back for a step back into a new folder. An upgrade back to the old folder then passed without `--republish`, and doubled its records.
+
+**Cause.** `LeftPlaces` counted only the positions in snapshots, which lose a file once it has left its folder.
+
+**Fix.** Its note also has the pipeline's whole count of records, which includes such files.
+
+**Test.** `StepBackPlacesTest.aPlaceIsAheadByTheRecordsOfFilesThatHaveLeftTheirFolderToo`, written first and seen to fail.
+
+**What failed on the way.** The list of files to read again can't serve, since only the restored epoch has it. An ended relative's place is still compared by positions alone, since a fork's count starts without the files that had left.
+
+**Cost.** Files that left before the epoch of the step back count too. So a return to the old place can need `--republish` for a while after the pipeline has caught up.
