@@ -4,7 +4,6 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.connect.UrlParts;
 import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.runtime.planning.UpgradeCheck;
-import dev.reprise.store.Location;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.Submission;
@@ -190,11 +189,13 @@ public final class ScriptUrls {
     var says = UrlParts.of(url);
     var has = UrlParts.of(running.outputs().getOrDefault(name, url));
     String before = said.outputs().get(name);
+    boolean unedited = before != null && UrlParts.of(before).place().equals(says.place());
     // A fork of a trial must not fall back to the script's place, which may be production's.
     boolean stays =
         has.place().equals(says.place())
-            || Location.of(has.toString()).isSurely(Location.of(url))
-            || (forks && before != null && UrlParts.of(before).place().equals(says.place()));
+            || (forks && unedited)
+            || ((unedited || isSameText)
+                && OutputPlaces.locate(has.toString()).isSurely(OutputPlaces.locate(url)));
     if (!stays || (before == null && !isSameText)) {
       return url;
     }
