@@ -5,20 +5,19 @@ The known issues listed five limits of the design with neither a checked proof n
 | Limit | Verdict |
 |---|---|
 | Logs delay records when the link narrows | [An open bug](bugs/logs-for-a-distant-store-delay-records.md) |
-| Bounded input shares a slow store | A bug, mended in part |
+| Bounded input shares a slow store | An open bug |
 | Recording is slow to start again | Breaks no promise, but has missed a test's limit |
 | Captures are lost with a node | Breaks no promise |
 | Saturated cores | Breaks no promise |
 
 ## Bounded input shares a slow store
 
-No record may be delayed past two epochs to protect capture, and that promise makes no exception for bounded input. Once half of a node's room was taken, a bounded input's logs waited for nothing and were never aborted.
+No record may be delayed past two epochs to protect capture, and that promise makes no exception for bounded input. Once half of a node's room is taken, a bounded input's logs wait for nothing and are never aborted.
 That switch is the whole node's, so it could also delay pipelines with live input.
 
-Such logs are now aborted for a late commit as others are, and lose their privilege while the node holds logs back or knows that its link is narrow. `UploadQueueTest.urgentCapturesGiveWayToALateCommitToo` covers it. It was written with the change, and no real cluster was run.
-The cost is that a bounded job on a store which makes its commits late can now have gaps.
+We tried aborting such logs for a late commit, as others are. A tester, a model, then saw a lone bounded job on a steady store of 30 MB/s lose 9 of 16 captures, and 2 of 15, where it had lost none. So we took that out.
 
-Until a commit is late they still go 32 at a time, whatever their size, so the first delay has no bound, and small delays add up over a job. That is an open bug, and `urgentCapturesShouldKeepToWhatANarrowLinkDrainsInTwoEpochs` is expected to fail.
+It is an open bug, and `UploadQueueTest.urgentCapturesShouldKeepToWhatANarrowLinkDrainsInTwoEpochs` is expected to fail.
 Removing the privilege would mend it. That was not tried: a bounded job runs as fast as its store lets it, and a node beside a directory store has only its memory for logs, so [we expect](late-captures.md#bounded-input) gaps in plain local runs.
 
 ## Recording is slow to start again

@@ -16,11 +16,5 @@
 
 Only the last keeps the promise, and it gives up recording on a store under no pressure, which the promise of gaps does not cover either. We did not take it. A mend needs checkpoints that overtake logs in the network, or a setting for the link's lowest rate. Neither was tried.
 
-**What was mended.** Once a node has aborted logs, it knows that the link is narrow, and yet it sent objects that had been cut for the wide one, and let its allowance grow again.
-It now keeps in flight only what is safe, or what the link has just carried in half an epoch. An object of over twice that waits while smaller ones pass. That ends when an upload shows that the link is wide, or the node stops, and at the latest two minutes after the abort, so a large object can still delay records that often.
-`UploadQueueTest.aLogThatWasCutForAWideLinkWaitsUntilTheLinkIsWideAgain` failed before that.
-
-The case does not show this gain, since its objects take only about an epoch each. Its pauses were 24, 2, 2, 2, 4, 4, 3 and 3 s before. They were 24, 2, 2, 2, 6, 4, 4 and 3 s with large objects held back, which is why the allowance is now held down too. The later pauses were not measured again.
-[The earlier case](accepted-logs-delay-records.md) still passes, with 4.2 s against 3.0.
-
-**Cost.** On a narrow link, captures with large objects stay pending for longer.
+**What was tried, and undone.** After an abort, a node kept in flight only what the link had just carried in half an epoch, and held larger objects back, for up to two minutes. Only a unit test showed a gain. The case's pauses were 24, 2, 2, 2, 4, 4, 3 and 3 s before, and 24, 2, 2, 2, 6, 4, 4 and 3 s with large objects held back.
+A tester, a model, then found that one stall of a wide store with 300 ms writes left 19 and 28 captures pending, in two runs of three, because the writes' latency passed for a narrow link. So we took the change out.

@@ -73,7 +73,7 @@ class IsolationIT {
     awaitProblem("throw", "ArithmeticException: no estimate");
     awaitProblem("blocked", "has been trying to publish its output for");
     await("flood", status -> status.operators().stream().anyMatch(OperatorGauge::behind));
-    assertThat(goesOn().attempt()).isOne();
+    assertThat(goesOn().attempt()).as("%s", logs()).isOne();
 
     client.cancel("loop");
     client.cancel("flood");
@@ -126,7 +126,7 @@ class IsolationIT {
     await("thread", status -> status.sourceRecords() > 100);
 
     assertThat(logs()).contains("OutOfMemoryError");
-    assertThat(goesOn().attempt()).isOne();
+    assertThat(goesOn().attempt()).as("%s", logs()).isOne();
     assertThat(client.nodes()).isEqualTo(nodes);
   }
 

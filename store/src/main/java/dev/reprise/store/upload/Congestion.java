@@ -42,12 +42,6 @@ final class Congestion {
   /** An upload that lands within this met no queue. One of {@link #briefBytes} takes longer. */
   static final long BRISK_NANOS = GRACE_NANOS / 5;
 
-  /** Small uploads understate a distant store's speed, so a large log gets a try in the end. */
-  private static final long WARY_NANOS = TimeUnit.MINUTES.toNanos(2);
-
-  /** Whether logs were aborted, and no upload has since shown that the link is wide. */
-  private boolean wary;
-
   /** What a request takes without any bytes, by the last probe and every upload since. */
   private long requestNanos;
 
@@ -58,7 +52,6 @@ final class Congestion {
   private long toldAt;
 
   private double toldNanosPerByte;
-  private long toldNanos;
   private boolean toldSinceAbort;
   private long restUntil;
   private long abortedBytes;
@@ -123,7 +116,6 @@ final class Congestion {
     }
     if (bytes >= TELLING_BYTES) {
       toldAt = now;
-      toldNanos = now - start;
       toldNanosPerByte = (double) Math.max(1, now - start) / bytes;
       double atThisSpeed = abortedBytes * toldNanosPerByte;
       retryNanos = toldSinceAbort ? Math.min(retryNanos, atThisSpeed) : atThisSpeed;
@@ -131,7 +123,6 @@ final class Congestion {
       if (Math.max(abortedBytes, SMALL_BYTES) * toldNanosPerByte < GRACE_NANOS) {
         holdNanos = Math.min(holdNanos, FIRST_HOLD_NANOS);
         restUntil = now;
-        wary = false;
       }
     }
     if (bytes >= SMALL_BYTES) {
@@ -163,17 +154,6 @@ final class Congestion {
     holdNanos = Math.clamp(4 * holdNanos, FIRST_HOLD_NANOS, LONGEST_HOLD_NANOS);
     abortedAt = now;
     window = 1;
-    wary = true;
-  }
-
-  /** What a link that has narrowed carries in so long. There is no limit if it may be wide. */
-  long carriedWithin(long nanos, long now) {
-    boolean narrow =
-        wary
-            && toldNanos > requestNanos + BRISK_NANOS
-            && now - toldAt < LONGEST_HOLD_NANOS
-            && now - abortedAt < WARY_NANOS;
-    return narrow && !leaving ? (long) (nanos / toldNanosPerByte) : Long.MAX_VALUE;
   }
 
   /**

@@ -87,12 +87,7 @@ final class LogAllowance {
 
   /** The most bytes in flight. One object may always go, whatever its size. */
   long bytes(long now) {
-    return bytes(now, Long.MAX_VALUE);
-  }
-
-  /** The same, on a link that is known to carry only so much in half an epoch. */
-  long bytes(long now, long carried) {
-    return Math.max(safeBytes, Math.min(carried, needed(now)));
+    return Math.max(safeBytes, needed(now));
   }
 
   /** The most bytes of a new object. Each costs a request, so it takes all that is safe. */

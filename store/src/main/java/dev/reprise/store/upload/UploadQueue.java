@@ -20,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -57,8 +56,7 @@ import org.slf4j.LoggerFactory;
  * is left before the next. There may be none, so they go on singly while each lands at once.
  *
  * <p>Captures that have begun give way too. Once a checkpoint or a commit is late by half an epoch,
- * those that are slow themselves are aborted, and none starts for a while. One that was cut for the
- * wide link then waits for as long as the narrow one could not carry it in an epoch.
+ * those that are slow themselves are aborted, and none starts for a while.
  */
 public final class UploadQueue implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UploadQueue.class);
@@ -104,9 +102,6 @@ public final class UploadQueue implements AutoCloseable {
   /** The pipeline of the last capture, if that showed that the link has room. */
   private @Nullable String brisk;
 
-  /** The least patience of any pipeline here, or of the last ones if none is left. */
-  private long leastPatienceNanos = Congestion.GRACE_NANOS;
-
   /** Until when captures wait for the probe that is under way, if one is. */
   private @Nullable Long probedBy;
 
@@ -120,10 +115,7 @@ public final class UploadQueue implements AutoCloseable {
     this(store, () -> false);
   }
 
-  /**
-   * While {@code capturesUrgent}, captures wait for no checkpoint that is on time. It must take no
-   * lock.
-   */
+  /** While {@code capturesUrgent}, captures wait for nothing. It must take no lock. */
   public UploadQueue(Store store, BooleanSupplier capturesUrgent) {
     this(store, capturesUrgent, System::nanoTime);
   }
@@ -335,24 +327,15 @@ public final class UploadQueue implements AutoCloseable {
   /** Tasks that have left may run on other nodes, so the last limit stays when there are none. */
   private void protectEpochs() {
     running.stream()
-        .min(Comparator.comparingLong(it -> it.epochNanos))
-        .ifPresent(shortest -> {
-          leastPatienceNanos = shortest.patienceNanos;
-          allowance.protect(
-              shortest.epochNanos, running.stream().mapToDouble(it -> it.bytesANano).sum());
-        });
+        .mapToLong(it -> it.epochNanos)
+        .min()
+        .ifPresent(shortest ->
+            allowance.protect(shortest, running.stream().mapToDouble(it -> it.bytesANano).sum()));
     sizeLogs(clock.getAsLong());
   }
 
   private void sizeLogs(long now) {
-    mostLogBytes = sharesTheStore(now) ? Long.MAX_VALUE : allowance.objectBytes(now);
-  }
-
-  /** Urgent captures lose their privilege once they are in a checkpoint's way. */
-  private boolean sharesTheStore(long now) {
-    return capturesUrgent.getAsBoolean()
-        && !congestion.holdsCaptures(now)
-        && congestion.carriedWithin(leastPatienceNanos, now) == Long.MAX_VALUE;
+    mostLogBytes = capturesUrgent.getAsBoolean() ? Long.MAX_VALUE : allowance.objectBytes(now);
   }
 
   /** Says that the node is about to stop, so that logs can't wait for a better link. */
@@ -414,7 +397,7 @@ public final class UploadQueue implements AutoCloseable {
     // A barrier waits for its epoch's earlier output too, so neither lane holds back the other.
     start(lane(CHECKPOINT), CHECKPOINT_SLOTS, _ -> true);
     start(lane(OUTPUT), CHECKPOINT_SLOTS, _ -> true);
-    if (sharesTheStore(now)) {
+    if (capturesUrgent.getAsBoolean()) {
       start(lane(CAPTURE), Congestion.MOST_CAPTURES, _ -> true);
     }
     if (lane(CHECKPOINT).runningBytes() < Congestion.SMALL_BYTES
@@ -422,18 +405,12 @@ public final class UploadQueue implements AutoCloseable {
       start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
       if (!congestion.holdsCaptures(now) && (probedBy == null || now - probedBy > 0)) {
         allowance.waiting(lane(CAPTURE).waiting.stream().mapToLong(it -> it.bytes).sum());
-        long carried = congestion.carriedWithin(leastPatienceNanos, now);
-        long allowed = allowance.bytes(now, carried);
-        long largest = Math.max(allowed, carried);
-        // Twice the patience is an epoch, and a block may pass the size that it was cut to.
-        Predicate<Upload> fits = upload -> upload.bytes / 2 <= largest;
         start(
             lane(CAPTURE),
             congestion.captures(),
-            allowed,
-            upload -> fits.test(upload) && !awaitsSlowCommit(upload.session));
-        start(
-            lane(CAPTURE), 1, upload -> fits.test(upload) && upload.session.pipeline.equals(brisk));
+            allowance.bytes(now),
+            upload -> !awaitsSlowCommit(upload.session));
+        start(lane(CAPTURE), 1, upload -> upload.session.pipeline.equals(brisk));
       }
     }
     sizeLogs(now);
@@ -465,7 +442,7 @@ public final class UploadQueue implements AutoCloseable {
   private void giveWay(long now) {
     List<Upload> slow =
         lane(CAPTURE).running.stream().filter(it -> !it.abort.wanted() && it.isSlow(now)).toList();
-    if (slow.isEmpty()) {
+    if (slow.isEmpty() || capturesUrgent.getAsBoolean()) {
       return;
     }
     List<Session> late =

@@ -126,17 +126,6 @@ class CongestionTest {
   }
 
   @Test
-  void afterAnAbortADistantStoreIsNotTakenForANarrowLink() {
-    congestion.capturesAborted(BYTES, 0, 0);
-    congestion.landed(40_000, 0, 400 * MILLI, 0);
-    assertThat(congestion.carriedWithin(1_000 * MILLI, 400 * MILLI)).isEqualTo(100_000);
-
-    congestion.probed(350 * MILLI, 400 * MILLI, 1_100 * MILLI);
-
-    assertThat(congestion.carriedWithin(1_000 * MILLI, 1_100 * MILLI)).isEqualTo(Long.MAX_VALUE);
-  }
-
-  @Test
   void logsThatCrawlLeaveMostOfTheLinkAlone() {
     congestion.captureCrawled(120_000, 0, 2_000 * MILLI);
 

@@ -165,42 +165,6 @@ class UploadQueueTest {
     assertThat(queue.bytesUnderWay(Long.MAX_VALUE) > 0).isEqualTo(goesOn);
   }
 
-  /** A log of 1 MiB was in a checkpoint's way, and the link now carries 160 KiB/s. */
-  private void narrowUnderALargeLog() throws Exception {
-    var tasks = queue.open("p", Duration.ofSeconds(2));
-    var _ = session.put(CAPTURE, "large", ByteBuffer.allocate(8 * BLOCK));
-    Write large = writes.take();
-    tasks.barrier();
-    pass(1100);
-    assertThat(large.fate().get(2, TimeUnit.MINUTES)).as("it was aborted").isPresent();
-    checkpoint(tasks, BLOCK, 800);
-    tasks.committed();
-    // This waits for the probe, which must not be timed across a leap of the clock.
-    var tiny = session.put(CAPTURE, "tiny", content);
-    pass(300);
-    Write next = writes.take();
-    assertThat(queue.bytesUnderWay(Long.MAX_VALUE)).as("the large log waits").isLessThan(BLOCK);
-    next.land();
-    tiny.get();
-    awaitNothingUnderWay();
-    pass(5000);
-  }
-
-  @Test
-  void aLogThatWasCutForAWideLinkWaitsUntilTheLinkIsWideAgain() throws Exception {
-    narrowUnderALargeLog();
-
-    var small = session.put(CAPTURE, "small", ByteBuffer.allocate(BLOCK));
-    Write first = writes.take();
-    assertThat(queue.bytesUnderWay(Long.MAX_VALUE)).isEqualTo(BLOCK);
-    first.land();
-    small.get();
-
-    Write large = writes.take();
-    assertThat(queue.bytesUnderWay(Long.MAX_VALUE)).isEqualTo(8 * BLOCK);
-    large.land();
-  }
-
   @Test
   void afterASlowCheckpointAPipelinesCapturesWaitForItsCommit() throws Exception {
     var tasks = queue.open("p");
@@ -303,17 +267,6 @@ class UploadQueueTest {
       assertThat(state).isNotDone();
       large.land();
     }
-  }
-
-  @Test
-  void urgentCapturesGiveWayToALateCommitToo() throws Exception {
-    urgent = true;
-    narrowUnderALargeLog();
-
-    var _ = session.put(CAPTURE, "another", ByteBuffer.allocate(8 * BLOCK));
-
-    assertThat(queue.bytesUnderWay(Long.MAX_VALUE)).isZero();
-    assertThat(session.mostLogBytes()).isEqualTo(BLOCK);
   }
 
   /** A known issue: the inner assertion is what should hold, and is expected to fail. */
