@@ -14,10 +14,10 @@ public final class Tally implements PipelineDefinition {
 J
   build tally Tally
 }
-# far_store: one node, whose store is behind link.py. Commands reach the store directly.
+# far_store [PROXY]: one node, whose store is behind link.py or that proxy. Commands reach the store directly.
 far_store() {
   start_minio bucket; local port=$(free_port); echo 0 >delay
-  python3 "$HERE/link.py" "$port" "${S3##*:}" & STARTED+=($!)
+  python3 "$HERE/${1:-link.py}" "$port" "${S3##*:}" & STARTED+=($!)
   sleep 1; up 1 --store "s3://bucket/store?endpoint=http://127.0.0.1:$port"
   export REPRISE_STORE="s3://bucket/store?endpoint=$S3"
 }

@@ -194,11 +194,12 @@ public final class ScriptUrls {
     boolean stays =
         has.place().equals(says.place())
             || (forks && unedited)
-            || ((unedited || isSameText)
-                && OutputPlaces.locate(has.toString()).isSurely(OutputPlaces.locate(url)));
+            || OutputPlaces.locate(has.toString()).isSurely(OutputPlaces.locate(url));
     if (!stays || (before == null && !isSameText)) {
       return url;
     }
-    return has.edited(UrlParts.of(before == null ? says.place() : before), says).toString();
+    UrlParts kept = has.edited(UrlParts.of(before == null ? says.place() : before), says);
+    boolean respelt = !unedited && !isSameText && !has.place().equals(says.place());
+    return (respelt ? new UrlParts(says.place(), kept.options()) : kept).toString();
   }
 }
