@@ -1,5 +1,6 @@
 package dev.reprise.plugins.postgres;
 
+import java.util.stream.Stream;
 import dev.reprise.plugins.postgres.TableVersion.Traits;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -65,6 +66,7 @@ record CatalogLook(
         of_key.*, pg_snapshot_xmin(pg_current_snapshot())::xid AS horizon, hashtext(publication) AS publication,
         concat(p.xmin) AS settings,
         (SELECT max(attnum) FROM pg_attribute WHERE attrelid = id AND attisdropped) AS last_dropped,
+        ARRAY(SELECT attnum::text FROM pg_attribute WHERE attrelid = id AND attgenerated <> '') AS generated,
         EXISTS (SELECT FROM pg_inherits WHERE inhparent = id) AS has_children,
         NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = id) AS may_be_unlogged,
         ARRAY(SELECT hashtextextended(route, 0)::text FROM (
@@ -105,7 +107,7 @@ record CatalogLook(
     return Sql.query(
             connection,
             QUERY,
-            CatalogLook::of,
+            row -> of(row, earlier == null ? List.of() : earlier.generated()),
             table,
             publication,
             earlier == null ? 0 : earlier.lastColumn(),
@@ -114,7 +116,7 @@ record CatalogLook(
         .findFirst();
   }
 
-  private static CatalogLook of(ResultSet row) throws SQLException {
+  private static CatalogLook of(ResultSet row, List<String> wereGenerated) throws SQLException {
     var traits =
         new Traits(
             row.getInt("relnatts"),
@@ -126,7 +128,8 @@ record CatalogLook(
             row.getString("horizon"),
             row.getString("publication"),
             row.getString("settings"),
-            List.of((String[]) row.getArray("routes").getArray()));
+            List.of((String[]) row.getArray("routes").getArray()),
+            Stream.concat(wereGenerated.stream(), Stream.of((String[]) row.getArray("generated").getArray())).distinct().sorted().toList());
     return new CatalogLook(
         new TableVersion(
             row.getLong("oid"),

@@ -197,7 +197,9 @@ final class ChangeLog {
       types.add(Integer.toUnsignedLong(message.getInt()));
       message.getInt();
     }
-    logged = new LoggedColumns(names, types, expected.names(), table, control);
+    TableVersion.Traits traits = position.table().traits();
+    List<String> wereGenerated = traits == null ? List.of() : traits.generated();
+    logged = new LoggedColumns(names, types, expected.names(), wereGenerated, table, control);
     json = new ChangeJson(control, table, logged.names(), types);
     if (!repeated && !isAllCopied() && changes >= position.skip()) {
       List<String> columns =

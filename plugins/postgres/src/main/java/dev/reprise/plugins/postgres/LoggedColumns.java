@@ -22,11 +22,14 @@ final class LoggedColumns {
   private final Map<Integer, String> found = new HashMap<>();
   private final List<Namesakes> doubts = new ArrayList<>();
   private @Nullable String lost;
+  private @Nullable String generated;
 
+  /** {@code wereGenerated} are the numbers of the columns that are known to have been so. */
   LoggedColumns(
       List<String> inLog,
       List<Long> types,
       List<String> expected,
+      List<String> wereGenerated,
       PostgresTable table,
       Connection connection)
       throws SQLException {
@@ -42,14 +45,38 @@ final class LoggedColumns {
     boolean noneIsLeftOut =
         places.size() == inLog.size()
             && places.stream().filter(it -> !it.isEmpty()).toList().equals(all);
+    List<String> madePlain =
+        Sql.texts(
+            connection,
+            "SELECT attname FROM pg_attribute WHERE attrelid = ?::oid AND attnum = ANY (?::int[])",
+            table.oid(),
+            "{" + String.join(",", wereGenerated) + "}");
+    List<String> logged = places.stream().filter(it -> inLog.contains(it) || !madePlain.contains(it)).toList();
     for (String column : expected) {
       if (noneIsLeftOut) {
         findByPlace(column, places, types);
       } else if (inLog.contains(column)) {
-        take(inLog.indexOf(column), column);
+        findByName(column, logged, types);
       } else {
         findNew(column, all, places);
       }
+      if (madePlain.contains(column) && !found.containsValue(column)) {
+        generated = column;
+      }
+    }
+  }
+
+  /** Places are known up to the first dropped column, which the change may or may not have. */
+  private void findByName(String column, List<String> places, List<Long> types) {
+    int former = inLog.indexOf(column);
+    int present = places.stream().takeWhile(it -> !it.isEmpty()).limit(inLog.size()).toList().indexOf(column);
+    takeFormer(new Namesakes(former, present < 0 ? former : present), types);
+  }
+
+  private void takeFormer(Namesakes both, List<Long> types) {
+    take(both.former, inLog.get(both.former));
+    if (both.former != both.present && types.get(both.former).equals(types.get(both.present))) {
+      doubts.add(both);
     }
   }
 
@@ -64,10 +91,7 @@ final class LoggedColumns {
       take(present, column);
       return;
     }
-    take(former, column);
-    if (types.get(former).equals(types.get(present))) {
-      doubts.add(new Namesakes(former, present));
-    }
+    takeFormer(new Namesakes(former, present), types);
   }
 
   /** It was renamed, added, or made plain. Only the last, or a drop, moves the later columns. */
@@ -106,6 +130,11 @@ final class LoggedColumns {
       throw new IllegalArgumentException(
           "the next changes have the columns %s, and nothing shows whether one of those is '%s'. Read them with a version that does not use it, or rename it back"
               .formatted(inLog, lost));
+    }
+    if (generated != null) {
+      throw new IllegalArgumentException(
+          "the next changes are from when '%s' was generated, so the log lacks its values. Read them with a version that does not use it"
+              .formatted(generated));
     }
     for (Namesakes doubt : doubts) {
       if (row != null && !Objects.equals(row.get(doubt.former), row.get(doubt.present))) {

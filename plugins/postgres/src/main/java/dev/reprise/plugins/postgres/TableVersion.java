@@ -41,6 +41,7 @@ record TableVersion(
    * @param publication a digest of the publication's name
    * @param settings the transaction that last set the publication's options
    * @param routes a digest for each of the ways in which the publication had the table
+   * @param generated the numbers of the columns that this or an earlier look saw as generated
    */
   record Traits(
       int lastColumn,
@@ -52,7 +53,8 @@ record TableVersion(
       String horizon,
       String publication,
       String settings,
-      List<String> routes) {
+      List<String> routes,
+      List<String> generated) {
     private static Traits parse(String text) {
       String[] parts = text.split("~", -1);
       return new Traits(
@@ -65,7 +67,8 @@ record TableVersion(
           parts[6],
           parts[7],
           parts[8],
-          List.of(parts[9].split(",", -1)));
+          List.of(parts[9].split(",", -1)),
+          Arrays.stream(parts).skip(10).toList());
     }
 
     private String text() {
@@ -81,7 +84,7 @@ record TableVersion(
               settings,
               String.join(",", routes))
           .map(Object::toString)
-          .collect(joining("~"));
+          .collect(joining("~")) + generated.stream().map(it -> "~" + it).collect(joining());
     }
   }
 

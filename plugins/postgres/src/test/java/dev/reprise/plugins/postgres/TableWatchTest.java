@@ -207,6 +207,11 @@ class TableWatchTest extends FollowedTable {
           | DROP a; RENAME twin TO a | a b | 20 25
           | RENAME a TO c; RENAME b TO a | a |
           | DROP a; RENAME b TO a | a |
+          | RENAME a TO c; RENAME b TO a; ADD d int | a |
+          | RENAME a TO c; RENAME b TO a; RENAME c TO b; ADD d int | a b |
+          | RENAME a TO c; RENAME twin TO a; ADD d int | a b | 20 25
+          | RENAME a TO c; ADD a int | a b | 20 25
+          | DROP a; ADD d int | b | 25
           g int GENERATED ALWAYS AS (id) STORED, | ALTER g DROP EXPRESSION | a b | 20 25
           g int GENERATED ALWAYS AS (id) STORED, | ALTER g DROP EXPRESSION | a b g |
           x int, g int GENERATED ALWAYS AS (id) STORED, | DROP x; ALTER g DROP EXPRESSION | g |
@@ -234,6 +239,33 @@ class TableWatchTest extends FollowedTable {
       readUpTo(2);
       assertThat(expected.stream().map(it -> "" + changes.getLast().at("/after/" + it).asInt()))
           .containsExactly(values.split(" "));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAChangeFromWhenTheLastColumnWasGeneratedStops(boolean earlier) throws Exception {
+    sql(
+        """
+        CREATE TABLE # (id int PRIMARY KEY, g int GENERATED ALWAYS AS (id) STORED);
+        ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO # VALUES (1)
+        """);
+    open(Cursor.START);
+    catchUp();
+    close();
+    String migration = "ALTER TABLE # ALTER g DROP EXPRESSION;";
+    sql(earlier ? "INSERT INTO # VALUES (2);" + migration : migration + "INSERT INTO # VALUES (2, 2)");
+    options.put("altered", "ignore");
+    expected = List.of("id", "g");
+    open(reader.cursor());
+    if (earlier) {
+      assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("'g' was generated");
+      close();
+      open(reader.cursor());
+      assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("'g' was generated");
+    } else {
+      readUpTo(2);
+      assertThat(changes.getLast().at("/after/g").asInt()).isEqualTo(2);
     }
   }
 }

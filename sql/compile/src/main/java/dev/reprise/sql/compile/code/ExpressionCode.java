@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile.code;
 
+import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
+import java.util.function.UnaryOperator;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.TotalOrder;
 import dev.reprise.sql.plan.functions.UserFunction;
@@ -162,9 +164,24 @@ public final class ExpressionCode {
     return new JavaValue(code.toString(), SqlTypes.nullable(type, nullable));
   }
 
+  /** The result of a user's {@code getValue}, whose call is written given its Java type. */
+  public static JavaValue ofUserTotal(JavaSource source, RelDataType type, UnaryOperator<String> call) {
+    RelDataType object = JavaTimes.typeFor(type);
+    JavaValue value = JavaValue.nullable(call.apply(source.boxedType(object)), object);
+    return SqlTypeUtil.isDecimal(object)
+        ? CastCode.fitted(value, object)
+        : JavaTimes.convert(source, NestedCode.copied(source, value), type);
+  }
+
   private JavaValue eager(RexCall call, List<JavaValue> values, RelDataType type) {
     if (call.getOperator() instanceof UserFunction function) {
       return calls.user(function, values);
+    } else if (call.getOperator() instanceof EmptyAccumulatorValue empty) {
+      String instance = source.instanceOf(empty.aggregate.type);
+      return ofUserTotal(
+          source,
+          type,
+          boxed -> "UserTotals.<%s>call(() -> %s.getValue(%2$s.createAccumulator()))".formatted(boxed, instance));
     } else if (call.getOperator() instanceof TotalOrder order) {
       return inTotalOrder(order.getName(), values);
     }

@@ -29,6 +29,15 @@ public interface Translation {
    */
   RowFlow aside(PlanStep step);
 
+  /** Takes a join's rows of weight 1 and 0, and returns the former as a flow that only appends. */
+  RowFlow setRenewalsAside(RowFlow rows);
+
+  /** As {@link #aside}, for calculations over a join, but of the renewals that it set aside. */
+  RowFlow renewals(PlanStep step);
+
+  /** Whether rows of the step that is being translated reach a join, a total or a top. */
+  boolean isKeptLater();
+
   /**
    * Whether the step that is being translated may retract a row and add it again, with no change to
    * any result.

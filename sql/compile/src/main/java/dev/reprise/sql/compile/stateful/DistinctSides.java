@@ -27,6 +27,13 @@ record DistinctSides(Translation t, PlanStep.Join join) {
         && DistinctRepeats.isDistinct(side);
   }
 
+  /** Whether a later operator keeps results that are made of such rows alone. */
+  boolean passesOn() {
+    return !t.settings().stateTtl().isZero()
+        && DistinctRepeats.passThrough(join)
+        && t.isKeptLater();
+  }
+
   /** Whether either side has {@link #renewals}. */
   boolean hasRenewals() {
     return isRenewed(true) || isRenewed(false);

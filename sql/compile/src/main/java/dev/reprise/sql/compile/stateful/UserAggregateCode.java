@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.sql.compile.code.ExpressionCode;
 import dev.reprise.sql.compile.code.CallCode;
 import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
@@ -98,16 +99,7 @@ final class UserAggregateCode {
                 retracts ? "if (w < 0) " + instance + ".retract" + operands + " else" : "",
                 instance,
                 operands));
-    return () -> {
-      RelDataType object = JavaTimes.typeFor(fit.result());
-      JavaValue value =
-          JavaValue.nullable(
-              "%s.<%s>read(%s, %s::getValue)"
-                  .formatted(totals, source.boxedType(object), all.get("a", slot), instance),
-              object);
-      return SqlTypeUtil.isDecimal(object)
-          ? CastCode.fitted(value, object)
-          : JavaTimes.convert(source, NestedCode.copied(source, value), fit.result());
-    };
+    return () -> ExpressionCode.ofUserTotal(source, fit.result(),
+        boxed -> "%s.<%s>read(%s, %s::getValue)".formatted(totals, boxed, all.get("a", slot), instance));
   }
 }

@@ -81,7 +81,7 @@ final class UserFunctions {
         name,
         type,
         named("createAccumulator").getFirst().getReturnType(),
-        !named("retract").isEmpty(),
+        !named("retract").isEmpty(), named("getValue").getFirst(),
         named("accumulate").stream().map(it -> overload(it, 1, result)).toList());
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.query;
 
+import dev.reprise.sql.plan.steps.PlanStep;
 import static dev.reprise.sql.plan.steps.PlanStep.concat;
 import static dev.reprise.sql.plan.types.SqlTypes.REX;
 
@@ -128,12 +129,15 @@ final class OuterValues {
     if (!Rels.isTotals(node)) {
       return groups;
     }
+    if (calls.stream().anyMatch(it -> EmptyTotals.needsMark(it.getAggregation()))) {
+      groups = Rels.project(groups, PlanStep.concat(Rels.columns(groups), List.of(Rex.TRUE)));
+    }
     RelNode padded = Rels.join(values, JoinRelType.LEFT, groups, same(values, groups));
     List<RexNode> columns = Rels.columns(padded);
     List<RexNode> results = new ArrayList<>(first(columns));
     for (AggregateCall call : calls) {
       RexNode total = columns.get(width + results.size());
-      results.add(EmptyTotals.orEmpty(total, call.getAggregation().getName()));
+      results.add(EmptyTotals.orEmpty(total, columns.getLast(), call.getAggregation()));
     }
     return Rels.project(padded, results);
   }

@@ -1,5 +1,8 @@
 package dev.reprise.sql.plan.steps;
 
+import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
+import dev.reprise.sql.plan.functions.UserAggregate;
+import org.apache.calcite.sql.SqlOperator;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.math.BigDecimal;
 import java.util.List;
@@ -38,8 +41,17 @@ public final class EmptyTotals {
         || (join.type() != JoinRelType.INNER && !alwaysPairs)) {
       return join;
     }
+    PlanStep marked =
+        totals.calls().stream().anyMatch(it -> needsMark(it.operator()))
+            ? new PlanStep.Calc(
+                join.origin(),
+                totals,
+                Rex.TRUE,
+                PlanStep.concat(Rex.columns(totals.fields()), List.of(Rex.TRUE)),
+                PlanStep.concat(Calcs.names(totals), List.of("$found")))
+            : totals;
     PlanStep padded =
-        new PlanStep.Join(join.origin(), join.left(), totals, JoinRelType.LEFT, Rex.TRUE);
+        new PlanStep.Join(join.origin(), join.left(), marked, JoinRelType.LEFT, Rex.TRUE);
     List<RexNode> columns = Rex.columns(padded.fields());
     int split = join.left().fields().size();
     UnaryOperator<RexNode> ofTotals =
@@ -49,7 +61,7 @@ public final class EmptyTotals {
                 ref ->
                     orEmpty(
                         columns.get(split + ref.getIndex()),
-                        totals.calls().get(ref.getIndex()).function()));
+                        columns.getLast(), totals.calls().get(ref.getIndex()).operator()));
     List<RexNode> values =
         PlanStep.concat(columns.subList(0, split), above.values().stream().map(ofTotals).toList());
     RexNode condition =
@@ -64,16 +76,30 @@ public final class EmptyTotals {
         : Calcs.of(join.origin(), padded, condition, values, Calcs.names(join));
   }
 
-  /** A total that is NULL if there were no rows, as that function has it for none. */
-  public static RexNode orEmpty(RexNode total, String function) {
-    if (!function.equals("COUNT")) {
+  /** Whether it takes a column that is never NULL to tell if the function had any rows. */
+  public static boolean needsMark(SqlOperator function) {
+    return function instanceof UserAggregate own && own.mayGiveNull() && own.hasValueForNoRows();
+  }
+
+  /**
+   * A total that is NULL if there were no rows, as that function has it for none.
+   *
+   * @param mark is read only if the function {@linkplain #needsMark needs one}
+   */
+  public static RexNode orEmpty(RexNode total, RexNode mark, SqlOperator function) {
+    RexBuilder rex = SqlTypes.REX;
+    RexNode empty;
+    if (function instanceof UserAggregate own && own.hasValueForNoRows()) {
+      empty = rex.makeCall(new EmptyAccumulatorValue(own, total.getType()));
+    } else if (function.getName().equals("COUNT")) {
+      empty = rex.makeBigintLiteral(BigDecimal.ZERO);
+    } else {
       return total;
     }
-    RexBuilder rex = SqlTypes.REX;
     return rex.makeCall(
         SqlStdOperatorTable.CASE,
-        rex.makeCall(SqlStdOperatorTable.IS_NULL, total),
-        rex.makeBigintLiteral(BigDecimal.ZERO),
+        rex.makeCall(SqlStdOperatorTable.IS_NULL, needsMark(function) ? mark : total),
+        empty,
         total);
   }
 }

@@ -19,6 +19,7 @@ public final class RegularJoin {
    *
    * @param leftCanPair false for a row that needn't be kept, such as one whose key is NULL
    * @param leftRepeats whether a row that is already there only renews it
+   * @param passesOn whether a repeat also sends its results again, with a weight of 0
    */
   public static <K, L, R, O> Flow<O> of(
       KeyedFlow<K, L> lefts,
@@ -29,8 +30,9 @@ public final class RegularJoin {
       Predicate<R> rightCanPair,
       StateTtl ttl,
       boolean leftRepeats,
-      boolean rightRepeats) {
-    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats);
+      boolean rightRepeats,
+      boolean passesOn) {
+    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats, passesOn);
     return both.process(lefts.connect(rights), name, ttl, both::take);
   }
 
@@ -45,8 +47,9 @@ public final class RegularJoin {
       StateTtl ttl,
       boolean leftRepeats,
       boolean rightRepeats,
+      boolean passesOn,
       KeyedFlow<K, Either<L, R>> renewals) {
-    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats);
+    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats, passesOn);
     return both.process(
         lefts.connect(rights).connect(renewals),
         name,
@@ -54,7 +57,7 @@ public final class RegularJoin {
         (either, state, out) -> {
           switch (either) {
             case Either.Left(var row) -> both.take(row, state, out);
-            case Either.Right(var row) -> both.renew(row, state);
+            case Either.Right(var row) -> both.renew(row, state, out);
           }
         });
   }
@@ -66,12 +69,15 @@ public final class RegularJoin {
         Predicate<R> rightCanPair,
         StateTtl ttl,
         boolean leftRepeats,
-        boolean rightRepeats) {
+        boolean rightRepeats, boolean passesOn) {
       JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter(), ttl);
       JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter(), ttl);
+      // A pair need last only while both of its rows do, so one side's renewals will do for it.
+      boolean leftPassesOn = passesOn && (rule.leftOuter() || !rule.rightOuter());
+      boolean rightPassesOn = passesOn && rule.rightOuter();
       return new Both<>(
-          new Side<>(leftRows, rightRows, rule, leftCanPair, leftRepeats),
-          new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats));
+          new Side<>(leftRows, rightRows, rule, leftCanPair, leftRepeats, leftPassesOn),
+          new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats, rightPassesOn));
     }
 
     <K, T> Flow<O> process(
@@ -95,10 +101,10 @@ public final class RegularJoin {
       }
     }
 
-    void renew(Either<L, R> either, KeyState<?> state) {
+    void renew(Either<L, R> either, KeyState<?> state, Emitter<O> out) {
       switch (either) {
-        case Either.Left<L, R>(L row) -> left.own.renew(state, row);
-        case Either.Right<L, R>(R row) -> right.own.renew(state, row);
+        case Either.Left<L, R>(L row) -> left.renew(row, state, out);
+        case Either.Right<L, R>(R row) -> right.renew(row, state, out);
       }
     }
   }
@@ -109,7 +115,7 @@ public final class RegularJoin {
       JoinedRows<R> others,
       JoinRule<L, R, O> rule,
       Predicate<L> canPair,
-      boolean repeats) {
+      boolean repeats, boolean passesOn) {
     void take(L change, KeyState<?> state, Emitter<O> out) {
       int weight = Weights.of(change);
       L row = Weights.inserted(change);
@@ -119,7 +125,13 @@ public final class RegularJoin {
       }
       long[] partners = {0};
       if (repeats || canPair.test(row)) {
-        if ((repeats && own.renew(state, row)) || !own.accepts(state, row, weight)) {
+        if (repeats && own.renew(state, row)) {
+          if (passesOn) {
+            renewResults(row, state, out);
+          }
+          return;
+        }
+        if (!own.accepts(state, row, weight)) {
           return;
         }
         others.forEach(
@@ -137,12 +149,23 @@ public final class RegularJoin {
       }
     }
 
+    void renew(L row, KeyState<?> state, Emitter<O> out) {
+      if (passesOn) {
+        renewWithResults(row, state, out);
+      } else {
+        own.renew(state, row);
+      }
+    }
+
     private void renewWithResults(L row, KeyState<?> state, Emitter<O> out) {
+      if (!canPair.test(row) || own.renew(state, row)) {
+        renewResults(row, state, out);
+      }
+    }
+
+    private void renewResults(L row, KeyState<?> state, Emitter<O> out) {
       boolean[] alone = {true};
       if (canPair.test(row)) {
-        if (!own.renew(state, row)) {
-          return;
-        }
         others.forEach(
             state,
             (other, _) -> {
