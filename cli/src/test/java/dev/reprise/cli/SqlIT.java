@@ -142,7 +142,8 @@ class SqlIT {
                   {"name": "a", "type": {"type": "long", "connect.name": "io.debezium.time.MicroTimestamp"}},
                   {"name": "b", "type": {"type": "long", "connect.name": "io.debezium.time.NanoTimestamp"}},
                   {"name": "c", "type": {"type": "long", "connect.name": "io.debezium.time.Timestamp"}},
-                  {"name": "d", "type": {"type": "long", "logicalType": "timestamp-micros"}}]}
+                  {"name": "d", "type": {"type": "long", "logicalType": "timestamp-micros"}},
+                  {"name": "e", "type": {"type": "long", "connect.name": "org.apache.kafka.connect.data.Timestamp"}}]}
                 """);
     var row = new GenericData.Record(schema);
     schema.getFields().forEach(it -> row.put(it.pos(), 2_000_000L));
@@ -152,14 +153,14 @@ class SqlIT {
     }
     String script =
         """
-        CREATE TABLE t (a TIMESTAMP(3), b TIMESTAMP(3), c TIMESTAMP(3), d BIGINT)
+        CREATE TABLE t (a TIMESTAMP(3), b TIMESTAMP(3), c TIMESTAMP(3), d BIGINT, e TIMESTAMP(3))
           WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'avro');
         SELECT * FROM t
         """;
     assertThat(shell.ok("sql", "--final", "-e", script).out())
         .isEqualTo(
             "[1970-01-01 00:00:02.000, 1970-01-01 00:00:00.002, 1970-01-01 00:33:20.000,"
-                + " 2000000]\n");
+                + " 2000000, 1970-01-01 00:33:20.000]\n");
   }
 
   /** The rows have no watermark, and most of them come after the table has ended. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ForeignUnits {
   private static final String DEBEZIUM = "io.debezium.time.";
+  private static final String CONNECT = "org.apache.kafka.connect.data.";
   private static final Pattern MICROS = suffix("micros|microseconds|usec|us");
   private static final Pattern NANOS = suffix("nanos|nanoseconds|nsec|ns");
   private static final Pattern DAYS = suffix("days|day");
@@ -178,6 +179,17 @@ final class ForeignUnits {
         ? "field %s: Avro's %s has another unit than the class's %s; generate the class from the input's schema"
             .formatted(field, typeOf(written), typeOf(own))
         : null;
+  }
+
+  /** Whether a number has no unit, or Kafka Connect's own name for that logical type. */
+  static boolean isPlainCount(Schema written, String logicalType) {
+    return switch (typeOf(written)) {
+      case "" -> true;
+      case CONNECT + "Date" -> logicalType.equals("date");
+      case CONNECT + "Time" -> logicalType.equals("time-millis");
+      case CONNECT + "Timestamp" -> logicalType.endsWith("timestamp-millis");
+      default -> false;
+    };
   }
 
   static boolean hasUnit(Schema written) {

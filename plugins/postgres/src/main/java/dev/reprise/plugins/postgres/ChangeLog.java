@@ -191,15 +191,16 @@ final class ChangeLog {
     message.get();
     List<String> names = new ArrayList<>();
     List<Long> types = new ArrayList<>();
+    List<Integer> modifiers = new ArrayList<>();
     for (int left = message.getShort(); left > 0; left--) {
       message.get();
       names.add(readName(message));
       types.add(Integer.toUnsignedLong(message.getInt()));
-      message.getInt();
+      modifiers.add(message.getInt());
     }
     TableVersion.Traits traits = position.table().traits();
     List<String> wereGenerated = traits == null ? List.of() : traits.generated();
-    logged = new LoggedColumns(names, types, expected.names(), wereGenerated, table, control);
+    logged = new LoggedColumns(names, types, modifiers, expected.names(), wereGenerated, table, control);
     json = new ChangeJson(control, table, logged.names(), types);
     if (!repeated && !isAllCopied() && changes >= position.skip()) {
       List<String> columns =

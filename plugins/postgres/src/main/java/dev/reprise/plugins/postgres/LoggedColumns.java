@@ -14,26 +14,37 @@ import org.jspecify.annotations.Nullable;
  * each column's name at the time, and leave out any that was generated, dropped or not yet added.
  */
 final class LoggedColumns {
-  /** The places of the column that had a name, and of the one that has it now. */
-  private record Namesakes(int former, int present) {}
+  /**
+   * The places of the column that had a name, and of the one that has it now.
+   *
+   * @param dropped whether the former is gone, so that the other may be a copy that was yet to be filled
+   */
+  private record Namesakes(int former, int present, boolean dropped) {
+    boolean differIn(List<@Nullable String> row) {
+      return !Objects.equals(row.get(former), row.get(present)) && !(dropped && row.get(present) == null);
+    }
+  }
 
   private final List<String> inLog;
+  private final List<Integer> modifiers;
   private final List<String> expected;
   private final Map<Integer, String> found = new HashMap<>();
   private final List<Namesakes> doubts = new ArrayList<>();
   private @Nullable String lost;
   private @Nullable String generated;
 
-  /** {@code wereGenerated} are the numbers of the columns that are known to have been so. */
+  /** {@code modifiers} are the types' lengths and digits. {@code wereGenerated} are the numbers of the columns that are known to have been so. */
   LoggedColumns(
       List<String> inLog,
       List<Long> types,
+      List<Integer> modifiers,
       List<String> expected,
       List<String> wereGenerated,
       PostgresTable table,
       Connection connection)
       throws SQLException {
     this.inLog = inLog;
+    this.modifiers = modifiers;
     this.expected = expected;
     List<String> all = ExpectedColumns.logged(table);
     List<String> places =
@@ -70,12 +81,12 @@ final class LoggedColumns {
   private void findByName(String column, List<String> places, List<Long> types) {
     int former = inLog.indexOf(column);
     int present = places.stream().takeWhile(it -> !it.isEmpty()).limit(inLog.size()).toList().indexOf(column);
-    takeFormer(new Namesakes(former, present < 0 ? former : present), types);
+    takeFormer(new Namesakes(former, present < 0 ? former : present, false), types);
   }
 
   private void takeFormer(Namesakes both, List<Long> types) {
     take(both.former, inLog.get(both.former));
-    if (both.former != both.present && types.get(both.former).equals(types.get(both.present))) {
+    if (both.former != both.present && types.get(both.former).equals(types.get(both.present)) && (!both.dropped || modifiers.get(both.former).equals(modifiers.get(both.present)))) {
       doubts.add(both);
     }
   }
@@ -91,7 +102,7 @@ final class LoggedColumns {
       take(present, column);
       return;
     }
-    takeFormer(new Namesakes(former, present), types);
+    takeFormer(new Namesakes(former, present, places.get(former).isEmpty()), types);
   }
 
   /** It was renamed, added, or made plain. Only the last, or a drop, moves the later columns. */
@@ -137,7 +148,7 @@ final class LoggedColumns {
               .formatted(generated));
     }
     for (Namesakes doubt : doubts) {
-      if (row != null && !Objects.equals(row.get(doubt.former), row.get(doubt.present))) {
+      if (row != null && doubt.differIn(row)) {
         throw new IllegalArgumentException(
             "the next change is from before '%s' took the name of '%s', and nothing shows which of the two the pipeline means. Give the columns their old names until it has caught up"
                 .formatted(inLog.get(doubt.present), inLog.get(doubt.former)));

@@ -268,4 +268,25 @@ class TableWatchTest extends FollowedTable {
       assertThat(changes.getLast().at("/after/g").asInt()).isEqualTo(2);
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"8, 2", "12, 2", "12, 4"})
+  void aColumnMayBeReplacedByACopyWithinTheBacklog(String digits) throws Exception {
+    sql(
+        """
+        CREATE TABLE # (id int PRIMARY KEY, v numeric(8, 2));
+        ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO # VALUES (1, 10)
+        """);
+    open(Cursor.START);
+    catchUp();
+    close();
+    sql("ALTER TABLE # ADD w numeric(" + digits + "); UPDATE # SET w = v");
+    sql("INSERT INTO # VALUES (2, 20, 20); ALTER TABLE # DROP v; ALTER TABLE # RENAME w TO v");
+    options.put("altered", "ignore");
+    expected = List.of("id", "v");
+    open(reader.cursor());
+    readUpTo(2);
+    catchUp();
+    assertThat(changes.getLast().at("/after/v").asDouble()).isEqualTo(20);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
@@ -56,6 +57,8 @@ public final class Changelogs {
    * row in an earlier folder stays, unless a later one adds another, or deletes what it never
    * added. Changes that have one time go by that rule too.
    *
+   * <p>A snapshot's row with no time is the start of its key's changes if those lack one. Otherwise it is from a new snapshot, and counts until its folder changes it.
+   *
    * @param time when a change was sent, or null
    */
   public static <K, R extends Weighted<R>> Flow<R> acrossFolders(
@@ -65,8 +68,9 @@ public final class Changelogs {
       Function<R, @Nullable Long> time,
       Class<R> type) {
     StateField<ListState<R>> before = StateField.list("hidden", type);
+    StateField<ListState<Boolean>> lacksStart = StateField.list(Scripted.OPTIONAL_FIELD + "lacks_start", Boolean.class);
     return changes
-        .keeping(before)
+        .keeping(before, lacksStart)
         .process(
             name,
             type,
@@ -74,19 +78,26 @@ public final class Changelogs {
             (row, state, out) -> {
               R last = state.get();
               R earlier = state.get(before).removeFirst();
+              boolean whole = state.get(lacksStart).first() == null;
+              boolean oldest = last == null;
               if (last != null) {
-                R shown = prevailing(earlier, last, time);
+                R shown = prevailing(earlier, last, whole, time);
                 if (shown.weight() > 0) {
                   out.emit(shown.withWeight(-1));
                 }
                 if (!folder.apply(last).equals(folder.apply(row))) {
-                  earlier = row.weight() < 0 && !precedes(row, shown, time) ? null : shown;
+                  oldest = precedes(row, shown, time);
+                  earlier = row.weight() < 0 && !oldest ? null : shown;
                 }
+              }
+              if (whole && oldest && row.weight() < 0) {
+                state.get(lacksStart).add(true);
+                whole = false;
               }
               if (earlier != null && follows(row, earlier, time)) {
                 earlier = null;
               }
-              R next = prevailing(earlier, state.set(row), time);
+              R next = prevailing(earlier, state.set(row), whole, time);
               if (earlier != null) {
                 state.get(before).add(earlier);
               }
@@ -110,8 +121,10 @@ public final class Changelogs {
 
   /** {@code earlier} is what the earlier folders left, if the last change does not follow it. */
   private static <R extends Weighted<R>> R prevailing(
-      @Nullable R earlier, R last, Function<R, @Nullable Long> time) {
-    return earlier == null || (last.weight() > 0 && !precedes(last, earlier, time))
+      @Nullable R earlier, R last, boolean whole, Function<R, @Nullable Long> time) {
+    Long own = time.apply(last);
+    boolean newSnapshot = whole && own != null && own <= 0;
+    return earlier == null || (last.weight() > 0 && (newSnapshot || !precedes(last, earlier, time)))
         ? last
         : earlier;
   }

@@ -93,8 +93,10 @@ public record CsvMender(char separator, int columns, int figures, boolean ignori
 
   /** A short line in which no cell does is a title or a comment. The first cell's number is 1. */
   private boolean givesValue(int number, String cell) {
-    return number > figures
-        || FIGURE.matcher(new String(cell.getBytes(ISO_8859_1), UTF_8)).matches();
+    // A value in UTF-16 or in another form must reach the parser, which stops at it.
+    String narrow = cell.replaceAll("[\\x00\\xFE\\xFF]", "");
+    String text = new String(narrow.getBytes(ISO_8859_1), UTF_8);
+    return number > figures || FIGURE.matcher(text).matches() || OtherForms.include(text.replace("\"", ""));
   }
 
   private static boolean endsWithinACharacter(String row) {

@@ -56,6 +56,11 @@ public final class OtherForms {
     return read;
   }
 
+  /** Whether a text is a number, a date or a time in any of these forms. */
+  static boolean include(String text) {
+    return TIME.matcher(plain(text)).matches() || NUMBER.matcher(plain(text)).matches();
+  }
+
   /** The text with plain digits and signs in place of full-width ones. */
   private static String plain(String text) {
     return Normalizer.normalize(text, Normalizer.Form.NFKC).strip();

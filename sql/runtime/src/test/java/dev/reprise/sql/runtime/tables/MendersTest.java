@@ -61,4 +61,14 @@ class MendersTest {
     assertThat(CSV.apply("1,KÃ".getBytes(ISO_8859_1))).isNull();
     assertThat(CSV.apply("1,2,café".getBytes(ISO_8859_1))).isNotNull();
   }
+
+  @Test
+  void aShortRowInAnotherFormIsNoTitle() {
+    var mender = new CsvMender(',', 3, 2, true);
+    for (String row : List.of("2027-01-31 10:00:00 UTC", "\"31-Jan-2027\"", "(12)")) {
+      assertThat(mender.apply(row.getBytes(ISO_8859_1))).as(row).isNotNull();
+    }
+    assertThat(mender.apply("1,10".getBytes(UTF_16))).isNotNull();
+    assertThat(mender.apply("Sales in 2027".getBytes(ISO_8859_1))).isNull();
+  }
 }
