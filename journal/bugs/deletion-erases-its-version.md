@@ -16,4 +16,12 @@
 
 **Why neither was kept.** Each gives the order of the version's own second its rate, which is all that the case asks, but each only moves the guess. A deletion at second 5 and one at second 15 give the same input, and need different answers. So no rule is right for changes that have no time of their own.
 
-**What was not tried.** Debezium's own changes have `source.ts_ms`, which could date the deletion. But nothing says that the column goes by that clock, or in which zone, and the join's stored rows would change. A table that declares this, by putting its watermark on that time, already gets the right rows.
+**Dating it by `source.ts_ms` was tried next.** No code was changed: `reprise sql` got the deletion with the time that each rule would give it. A rate of second 10 was deleted at second 15, and orders came at seconds 12 and 18. Only the first should get the rate.
+
+| The column's zone | Orders that got it, by `source.ts_ms` | By the later of that and the old row's time |
+|---|---|---|
+| UTC | The first | The first |
+| An hour east | Both, since the deletion came before its row | Neither, as today |
+| An hour west | Both | Both |
+
+**Why that was not kept.** It is right only if the column goes by the database's clock in UTC, and no change says so. Otherwise a deleted rate matches later orders, which is worse than today's NULL. The case has no `source` at all. A table that declares its clock, by putting its watermark on the change's time, already gets the right rows.

@@ -12,4 +12,4 @@
 
 **Cost.** With expiry, each row of the `DISTINCT`'s input is also sent to the operator after it, and recorded there.
 
-**Left open.** [A join does not pass such a renewal on](renewal-stops-at-a-join.md).
+**Mended later.** [A join did not pass such a renewal on](renewal-stops-at-a-join.md).

@@ -10,4 +10,4 @@
 
 **Test.** Six more cases of `ChangeStreamsTest.aKeysChangesMayLieInSeveralPartitions`, of which four failed before.
 
-**Cost.** A second snapshot that has no times no longer replaces a row of another partition that has one.
+**Cost.** A second snapshot that has no times no longer replaced a row of another partition that has one, which was [mended later](second-snapshot-loses-to-older-changes.md).
