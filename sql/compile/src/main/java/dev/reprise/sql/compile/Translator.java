@@ -269,6 +269,17 @@ final class Translator implements Translation {
   }
 
   @Override
+  public boolean isReadOnce(PlanStep step) {
+    return inserts.stream().mapToInt(it -> reads(it.query(), identities.of(step))).sum() == 1;
+  }
+
+  private int reads(PlanStep step, String wanted) {
+    return identities.of(step).equals(wanted)
+        ? 1
+        : step.inputs().stream().mapToInt(it -> reads(it, wanted)).sum();
+  }
+
+  @Override
   public RowFlow setRenewalsAside(RowFlow rows) {
     RowFlow added = ofWeight(1, rows);
     renewalsBeside.put(added.variable(), rows);

@@ -1,5 +1,6 @@
 package dev.reprise.sql.oracle;
 
+import dev.reprise.api.internal.Scripted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -166,6 +167,16 @@ class StateTtlTest {
     aDistinctRowThatKeepsComingStaysInTotalsAndTops(
         "CREATE VIEW pairs AS SELECT b.n AS m FROM seen a JOIN seen b ON a.k = b.k AND a.n + 1 = b.n;" + query,
         last);
+  }
+
+  /** A second operator would have none of a running script's state. */
+  @Test
+  void aDistinctThatIsReadTwiceIsStillOneOperator() {
+    String query =
+        "CREATE VIEW d AS SELECT DISTINCT k, n FROM t; SELECT a.k FROM d a JOIN d b ON a.n = b.k";
+    assertThat(((Scripted) SqlScript.of(TABLES + query).get()).parts())
+        .map(Scripted.Part::name)
+        .containsExactlyInAnyOrder("d-group", "result-join");
   }
 
   @Test

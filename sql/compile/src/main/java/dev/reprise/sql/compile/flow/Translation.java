@@ -38,6 +38,9 @@ public interface Translation {
   /** Whether rows of the step that is being translated reach a join, a total or a top. */
   boolean isKeptLater();
 
+  /** Whether no other step of the script equals this one. */
+  boolean isReadOnce(PlanStep step);
+
   /**
    * Whether the step that is being translated may retract a row and add it again, with no change to
    * any result.

@@ -10,7 +10,7 @@ import dev.reprise.sql.plan.steps.UniqueKey;
 /**
  * A DISTINCT gives each row once, and has no retraction with which to renew a join's copy of it. So
  * when state expires, it repeats its rows to the join, which takes a repeat as a renewal. If the
- * side may have equal rows, the DISTINCT's input renews them, as a flow of its own.
+ * side may have equal rows, or another step reads them too, the DISTINCT's input renews them, as a flow of its own.
  */
 record DistinctSides(Translation t, PlanStep.Join join) {
   RowFlow translate(boolean isLeft) {
@@ -24,7 +24,12 @@ record DistinctSides(Translation t, PlanStep.Join join) {
     PlanStep side = isLeft ? join.left() : join.right();
     return !t.settings().stateTtl().isZero()
         && UniqueKey.of(side) != null
-        && DistinctRepeats.isDistinct(side);
+        && DistinctRepeats.isDistinct(side)
+        && t.isReadOnce(beneathCalcs(side));
+  }
+
+  private static PlanStep beneathCalcs(PlanStep step) {
+    return step instanceof PlanStep.Calc it ? beneathCalcs(it.input()) : step;
   }
 
   /** Whether a later operator keeps results that are made of such rows alone. */
