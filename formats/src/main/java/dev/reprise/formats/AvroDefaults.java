@@ -100,7 +100,9 @@ final class AvroDefaults {
     }
     String given = written.getProp("logicalType");
     if (given == null) {
-      return ForeignUnits.isPlainCount(written, kind) && kind.matches("date|.*-millis") ? own : written;
+      return ForeignUnits.isPlainCount(written, kind) && kind.matches("date|.*-millis")
+          ? own
+          : written;
     } else if (!kind.contains("timestamp-") || !given.contains("timestamp-")) {
       return written;
     }

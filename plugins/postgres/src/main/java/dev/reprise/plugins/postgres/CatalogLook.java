@@ -1,12 +1,12 @@
 package dev.reprise.plugins.postgres;
 
-import java.util.stream.Stream;
 import dev.reprise.plugins.postgres.TableVersion.Traits;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +129,12 @@ record CatalogLook(
             row.getString("publication"),
             row.getString("settings"),
             List.of((String[]) row.getArray("routes").getArray()),
-            Stream.concat(wereGenerated.stream(), Stream.of((String[]) row.getArray("generated").getArray())).distinct().sorted().toList());
+            Stream.concat(
+                    wereGenerated.stream(),
+                    Stream.of((String[]) row.getArray("generated").getArray()))
+                .distinct()
+                .sorted()
+                .toList());
     return new CatalogLook(
         new TableVersion(
             row.getLong("oid"),

@@ -200,7 +200,8 @@ final class ChangeLog {
     }
     TableVersion.Traits traits = position.table().traits();
     List<String> wereGenerated = traits == null ? List.of() : traits.generated();
-    logged = new LoggedColumns(names, types, modifiers, expected.names(), wereGenerated, table, control);
+    logged =
+        new LoggedColumns(names, types, modifiers, expected.names(), wereGenerated, table, control);
     json = new ChangeJson(control, table, logged.names(), types);
     if (!repeated && !isAllCopied() && changes >= position.skip()) {
       List<String> columns =

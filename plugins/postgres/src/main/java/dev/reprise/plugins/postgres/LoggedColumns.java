@@ -17,11 +17,13 @@ final class LoggedColumns {
   /**
    * The places of the column that had a name, and of the one that has it now.
    *
-   * @param dropped whether the former is gone, so that the other may be a copy that was yet to be filled
+   * @param dropped whether the former is gone, so that the other may be a copy that was yet to be
+   *     filled
    */
   private record Namesakes(int former, int present, boolean dropped) {
     boolean differIn(List<@Nullable String> row) {
-      return !Objects.equals(row.get(former), row.get(present)) && !(dropped && row.get(present) == null);
+      return !Objects.equals(row.get(former), row.get(present))
+          && !(dropped && row.get(present) == null);
     }
   }
 
@@ -33,7 +35,10 @@ final class LoggedColumns {
   private @Nullable String lost;
   private @Nullable String generated;
 
-  /** {@code modifiers} are the types' lengths and digits. {@code wereGenerated} are the numbers of the columns that are known to have been so. */
+  /**
+   * {@code modifiers} are the types' lengths and digits. {@code wereGenerated} are the numbers of
+   * the columns that are known to have been so.
+   */
   LoggedColumns(
       List<String> inLog,
       List<Long> types,
@@ -62,7 +67,8 @@ final class LoggedColumns {
             "SELECT attname FROM pg_attribute WHERE attrelid = ?::oid AND attnum = ANY (?::int[])",
             table.oid(),
             "{" + String.join(",", wereGenerated) + "}");
-    List<String> logged = places.stream().filter(it -> inLog.contains(it) || !madePlain.contains(it)).toList();
+    List<String> logged =
+        places.stream().filter(it -> inLog.contains(it) || !madePlain.contains(it)).toList();
     for (String column : expected) {
       if (noneIsLeftOut) {
         findByPlace(column, places, types);
@@ -80,13 +86,16 @@ final class LoggedColumns {
   /** Places are known up to the first dropped column, which the change may or may not have. */
   private void findByName(String column, List<String> places, List<Long> types) {
     int former = inLog.indexOf(column);
-    int present = places.stream().takeWhile(it -> !it.isEmpty()).limit(inLog.size()).toList().indexOf(column);
+    int present =
+        places.stream().takeWhile(it -> !it.isEmpty()).limit(inLog.size()).toList().indexOf(column);
     takeFormer(new Namesakes(former, present < 0 ? former : present, false), types);
   }
 
   private void takeFormer(Namesakes both, List<Long> types) {
     take(both.former, inLog.get(both.former));
-    if (both.former != both.present && types.get(both.former).equals(types.get(both.present)) && (!both.dropped || modifiers.get(both.former).equals(modifiers.get(both.present)))) {
+    if (both.former != both.present
+        && types.get(both.former).equals(types.get(both.present))
+        && (!both.dropped || modifiers.get(both.former).equals(modifiers.get(both.present)))) {
       doubts.add(both);
     }
   }

@@ -73,18 +73,19 @@ record TableVersion(
 
     private String text() {
       return Stream.of(
-              lastColumn,
-              identities,
-              lastLabel,
-              types,
-              key,
-              toast,
-              horizon,
-              publication,
-              settings,
-              String.join(",", routes))
-          .map(Object::toString)
-          .collect(joining("~")) + generated.stream().map(it -> "~" + it).collect(joining());
+                  lastColumn,
+                  identities,
+                  lastLabel,
+                  types,
+                  key,
+                  toast,
+                  horizon,
+                  publication,
+                  settings,
+                  String.join(",", routes))
+              .map(Object::toString)
+              .collect(joining("~"))
+          + generated.stream().map(it -> "~" + it).collect(joining());
     }
   }
 

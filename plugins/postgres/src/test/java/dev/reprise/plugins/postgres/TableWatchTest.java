@@ -254,15 +254,22 @@ class TableWatchTest extends FollowedTable {
     catchUp();
     close();
     String migration = "ALTER TABLE # ALTER g DROP EXPRESSION;";
-    sql(earlier ? "INSERT INTO # VALUES (2);" + migration : migration + "INSERT INTO # VALUES (2, 2)");
+    sql(
+        earlier
+            ? "INSERT INTO # VALUES (2);" + migration
+            : migration + "INSERT INTO # VALUES (2, 2)");
     options.put("altered", "ignore");
     expected = List.of("id", "g");
     open(reader.cursor());
     if (earlier) {
-      assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("'g' was generated");
+      assertThatIOException()
+          .isThrownBy(() -> readUpTo(2))
+          .withMessageContaining("'g' was generated");
       close();
       open(reader.cursor());
-      assertThatIOException().isThrownBy(() -> readUpTo(2)).withMessageContaining("'g' was generated");
+      assertThatIOException()
+          .isThrownBy(() -> readUpTo(2))
+          .withMessageContaining("'g' was generated");
     } else {
       readUpTo(2);
       assertThat(changes.getLast().at("/after/g").asInt()).isEqualTo(2);

@@ -1,11 +1,11 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.sql.compile.code.RowClass;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;

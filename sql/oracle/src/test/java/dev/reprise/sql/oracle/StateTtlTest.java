@@ -1,10 +1,10 @@
 package dev.reprise.sql.oracle;
 
-import dev.reprise.api.internal.Scripted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.junit.TestPipeline;
 import dev.reprise.sql.compile.SqlScript;
 import java.time.Duration;
@@ -165,7 +165,9 @@ class StateTtlTest {
           """)
   void aJoinPassesOnTheRenewalsOfDistinctRows(String query, int last) {
     aDistinctRowThatKeepsComingStaysInTotalsAndTops(
-        "CREATE VIEW pairs AS SELECT b.n AS m FROM seen a JOIN seen b ON a.k = b.k AND a.n + 1 = b.n;" + query,
+        "CREATE VIEW pairs AS SELECT b.n AS m FROM seen a JOIN seen b ON a.k = b.k AND a.n + 1 ="
+            + " b.n;"
+            + query,
         last);
   }
 

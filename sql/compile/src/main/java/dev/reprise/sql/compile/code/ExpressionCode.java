@@ -1,7 +1,6 @@
 package dev.reprise.sql.compile.code;
 
 import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
-import java.util.function.UnaryOperator;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.TotalOrder;
 import dev.reprise.sql.plan.functions.UserFunction;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.rel.type.RelDataType;
@@ -165,7 +165,8 @@ public final class ExpressionCode {
   }
 
   /** The result of a user's {@code getValue}, whose call is written given its Java type. */
-  public static JavaValue ofUserTotal(JavaSource source, RelDataType type, UnaryOperator<String> call) {
+  public static JavaValue ofUserTotal(
+      JavaSource source, RelDataType type, UnaryOperator<String> call) {
     RelDataType object = JavaTimes.typeFor(type);
     JavaValue value = JavaValue.nullable(call.apply(source.boxedType(object)), object);
     return SqlTypeUtil.isDecimal(object)
@@ -181,7 +182,9 @@ public final class ExpressionCode {
       return ofUserTotal(
           source,
           type,
-          boxed -> "UserTotals.<%s>call(() -> %s.getValue(%2$s.createAccumulator()))".formatted(boxed, instance));
+          boxed ->
+              "UserTotals.<%s>call(() -> %s.getValue(%2$s.createAccumulator()))"
+                  .formatted(boxed, instance));
     } else if (call.getOperator() instanceof TotalOrder order) {
       return inTotalOrder(order.getName(), values);
     }

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import java.util.function.UnaryOperator;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.Translation;
@@ -9,6 +8,7 @@ import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The rows that a DISTINCT drops, with which later operators renew their state. */
@@ -59,18 +59,21 @@ public final class DistinctRepeats {
     return switch (step) {
       case PlanStep.Calc it when isSteady(it) ->
           withRepeats(it.input())
-              .map(repeats -> repeats.through(rows ->
-                  new PlanStep.Calc(it.origin(), rows, it.condition(), it.values(), it.names())));
+              .map(repeats ->
+                  repeats.through(rows ->
+                      new PlanStep.Calc(
+                          it.origin(), rows, it.condition(), it.values(), it.names())));
       case PlanStep.Union it -> it.inputs().stream().flatMap(DistinctRepeats::withRepeats);
       case PlanStep.Aggregate it when isDistinct(it) ->
           Stream.concat(Stream.of(new RepeatedRows(it.input(), false)), withRepeats(it.input()))
-              .map(repeats -> repeats.through(rows ->
-                  new PlanStep.Calc(
-                      it.origin(),
-                      rows,
-                      Rex.TRUE,
-                      it.keys().stream().map(Rex.columns(rows.fields())::get).toList(),
-                      Calcs.names(it))));
+              .map(repeats ->
+                  repeats.through(rows ->
+                      new PlanStep.Calc(
+                          it.origin(),
+                          rows,
+                          Rex.TRUE,
+                          it.keys().stream().map(Rex.columns(rows.fields())::get).toList(),
+                          Calcs.names(it))));
       case PlanStep.Join it when !it.type().isOuterJoin() && passThrough(it) ->
           Stream.of(new RepeatedRows(it, true));
       default -> Stream.empty();

@@ -10,7 +10,8 @@ import dev.reprise.sql.plan.steps.UniqueKey;
 /**
  * A DISTINCT gives each row once, and has no retraction with which to renew a join's copy of it. So
  * when state expires, it repeats its rows to the join, which takes a repeat as a renewal. If the
- * side may have equal rows, or another step reads them too, the DISTINCT's input renews them, as a flow of its own.
+ * side may have equal rows, or another step reads them too, the DISTINCT's input renews them, as a
+ * flow of its own.
  */
 record DistinctSides(Translation t, PlanStep.Join join) {
   RowFlow translate(boolean isLeft) {

@@ -52,14 +52,16 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
     }
     var distinct = new DistinctSides(t, step);
     boolean passesOn = distinct.passesOn();
-    RowFlow results = call(
-        "RegularJoin.of",
-        "all rows of both sides" + t.lifetime(),
-        updates || passesOn,
-        sides.canPair(true),
-        sides.canPair(false),
-        t.ttl(),
-        distinct.repeats(true) + ", " + distinct.repeats(false), passesOn + renewals(distinct));
+    RowFlow results =
+        call(
+            "RegularJoin.of",
+            "all rows of both sides" + t.lifetime(),
+            updates || passesOn,
+            sides.canPair(true),
+            sides.canPair(false),
+            t.ttl(),
+            distinct.repeats(true) + ", " + distinct.repeats(false),
+            passesOn + renewals(distinct));
     return passesOn && !updates ? t.setRenewalsAside(results) : results;
   }
 

@@ -1,8 +1,7 @@
 package dev.reprise.sql.compile.stateful;
 
-import dev.reprise.sql.compile.code.ExpressionCode;
 import dev.reprise.sql.compile.code.CallCode;
-import dev.reprise.sql.compile.code.CastCode;
+import dev.reprise.sql.compile.code.ExpressionCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaTimes;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -21,7 +20,6 @@ import java.util.StringJoiner;
 import java.util.function.Supplier;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
-import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Writes the calls of one of a user's aggregate functions. */
 final class UserAggregateCode {
@@ -99,7 +97,12 @@ final class UserAggregateCode {
                 retracts ? "if (w < 0) " + instance + ".retract" + operands + " else" : "",
                 instance,
                 operands));
-    return () -> ExpressionCode.ofUserTotal(source, fit.result(),
-        boxed -> "%s.<%s>read(%s, %s::getValue)".formatted(totals, boxed, all.get("a", slot), instance));
+    return () ->
+        ExpressionCode.ofUserTotal(
+            source,
+            fit.result(),
+            boxed ->
+                "%s.<%s>read(%s, %s::getValue)"
+                    .formatted(totals, boxed, all.get("a", slot), instance));
   }
 }

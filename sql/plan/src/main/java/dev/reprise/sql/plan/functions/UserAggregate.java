@@ -21,7 +21,8 @@ public final class UserAggregate extends SqlAggFunction {
       String name,
       Class<?> type,
       Class<?> accumulator,
-      boolean canRetract, Method getValue,
+      boolean canRetract,
+      Method getValue,
       List<Overload> overloads) {
     super(
         name,
@@ -45,7 +46,8 @@ public final class UserAggregate extends SqlAggFunction {
   public boolean hasValueForNoRows() {
     try {
       Object function = type.getConstructor().newInstance();
-      return getValue.invoke(function, type.getMethod("createAccumulator").invoke(function)) != null;
+      return getValue.invoke(function, type.getMethod("createAccumulator").invoke(function))
+          != null;
     } catch (ReflectiveOperationException _) {
       return false;
     }

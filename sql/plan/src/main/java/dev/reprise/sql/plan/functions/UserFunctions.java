@@ -81,7 +81,8 @@ final class UserFunctions {
         name,
         type,
         named("createAccumulator").getFirst().getReturnType(),
-        !named("retract").isEmpty(), named("getValue").getFirst(),
+        !named("retract").isEmpty(),
+        named("getValue").getFirst(),
         named("accumulate").stream().map(it -> overload(it, 1, result)).toList());
   }
 

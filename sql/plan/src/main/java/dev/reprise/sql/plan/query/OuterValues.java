@@ -1,11 +1,11 @@
 package dev.reprise.sql.plan.query;
 
-import dev.reprise.sql.plan.steps.PlanStep;
 import static dev.reprise.sql.plan.steps.PlanStep.concat;
 import static dev.reprise.sql.plan.types.SqlTypes.REX;
 
 import com.google.common.collect.ImmutableList;
 import dev.reprise.sql.plan.steps.EmptyTotals;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.types.SqlTypes;

@@ -2,7 +2,6 @@ package dev.reprise.sql.plan.steps;
 
 import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
 import dev.reprise.sql.plan.functions.UserAggregate;
-import org.apache.calcite.sql.SqlOperator;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.math.BigDecimal;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.apache.calcite.plan.Strong;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.util.ImmutableBitSet;
 
@@ -61,7 +61,8 @@ public final class EmptyTotals {
                 ref ->
                     orEmpty(
                         columns.get(split + ref.getIndex()),
-                        columns.getLast(), totals.calls().get(ref.getIndex()).operator()));
+                        columns.getLast(),
+                        totals.calls().get(ref.getIndex()).operator()));
     List<RexNode> values =
         PlanStep.concat(columns.subList(0, split), above.values().stream().map(ofTotals).toList());
     RexNode condition =

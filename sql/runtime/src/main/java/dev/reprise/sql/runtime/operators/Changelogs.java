@@ -1,10 +1,10 @@
 package dev.reprise.sql.runtime.operators;
 
-import dev.reprise.api.internal.Scripted;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.StateField;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.Weighted;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +57,8 @@ public final class Changelogs {
    * row in an earlier folder stays, unless a later one adds another, or deletes what it never
    * added. Changes that have one time go by that rule too.
    *
-   * <p>A snapshot's row with no time is the start of its key's changes if those lack one. Otherwise it is from a new snapshot, and counts until its folder changes it.
+   * <p>A snapshot's row with no time is the start of its key's changes if those lack one. Otherwise
+   * it is from a new snapshot, and counts until its folder changes it.
    *
    * @param time when a change was sent, or null
    */
@@ -68,7 +69,8 @@ public final class Changelogs {
       Function<R, @Nullable Long> time,
       Class<R> type) {
     StateField<ListState<R>> before = StateField.list("hidden", type);
-    StateField<ListState<Boolean>> lacksStart = StateField.list(Scripted.OPTIONAL_FIELD + "lacks_start", Boolean.class);
+    StateField<ListState<Boolean>> lacksStart =
+        StateField.list(Scripted.OPTIONAL_FIELD + "lacks_start", Boolean.class);
     return changes
         .keeping(before, lacksStart)
         .process(

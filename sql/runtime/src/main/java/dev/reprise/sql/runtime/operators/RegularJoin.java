@@ -69,7 +69,8 @@ public final class RegularJoin {
         Predicate<R> rightCanPair,
         StateTtl ttl,
         boolean leftRepeats,
-        boolean rightRepeats, boolean passesOn) {
+        boolean rightRepeats,
+        boolean passesOn) {
       JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter(), ttl);
       JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter(), ttl);
       // A pair need last only while both of its rows do, so one side's renewals will do for it.
@@ -77,7 +78,8 @@ public final class RegularJoin {
       boolean rightPassesOn = passesOn && rule.rightOuter();
       return new Both<>(
           new Side<>(leftRows, rightRows, rule, leftCanPair, leftRepeats, leftPassesOn),
-          new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats, rightPassesOn));
+          new Side<>(
+              rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats, rightPassesOn));
     }
 
     <K, T> Flow<O> process(
@@ -115,7 +117,8 @@ public final class RegularJoin {
       JoinedRows<R> others,
       JoinRule<L, R, O> rule,
       Predicate<L> canPair,
-      boolean repeats, boolean passesOn) {
+      boolean repeats,
+      boolean passesOn) {
     void take(L change, KeyState<?> state, Emitter<O> out) {
       int weight = Weights.of(change);
       L row = Weights.inserted(change);

@@ -96,7 +96,9 @@ public record CsvMender(char separator, int columns, int figures, boolean ignori
     // A value in UTF-16 or in another form must reach the parser, which stops at it.
     String narrow = cell.replaceAll("[\\x00\\xFE\\xFF]", "");
     String text = new String(narrow.getBytes(ISO_8859_1), UTF_8);
-    return number > figures || FIGURE.matcher(text).matches() || OtherForms.include(text.replace("\"", ""));
+    return number > figures
+        || FIGURE.matcher(text).matches()
+        || OtherForms.include(text.replace("\"", ""));
   }
 
   private static boolean endsWithinACharacter(String row) {
