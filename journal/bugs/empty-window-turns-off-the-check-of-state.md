@@ -1,11 +1,13 @@
 # An empty window turns off the check of state
 
-**Found by** a tester of the operator's tools, a model.
+**Found by** a tester of the operator's tools, a model, with `empty-window-turns-off-the-check-of-state.sh`.
 
-**How it showed.** If the code changes an empty operator in a way that its state would not survive, `try` and the `repair` of an ended pipeline don't check what the other operators' state means, and can give wrong corrections. Start before there was any state.
+**How it showed.** A script swapped two sums, and also changed the size of a window that was empty. `try` and the `repair` of an ended pipeline then corrected a right row.
 
-**Cause,** from reading the code. `CapturedMeanings.againstTrial` checks nothing if any operator's types are unfit, and the trial objects only to those that have state.
+**Cause.** `CapturedMeanings.againstTrial` left the objection to the trial if any operator's types were unfit, but the trial objects only to those that have state.
 
-**Still open.** No fix was tried. It was found minutes before the last landing, too late to try a stricter check for false refusals.
+**Fix.** Both ask `UpgradeCheck.refusalOfTrial`.
 
-**Test.** `faults/known/trials/empty-window-turns-off-the-check-of-state.sh`.
+**Test.** `UnsoundTrialsIT.aChangeToAnEmptyWindowHidesNoOther`, which failed before. There was no time for ten runs.
+
+**Cost.** None.

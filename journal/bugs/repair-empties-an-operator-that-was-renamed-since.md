@@ -1,11 +1,13 @@
 # A repair empties an operator that was renamed since
 
-**Found by** a tester of the operator's tools, a model.
+**Found by** a tester of the operator's tools, a model, with `repair-empties-an-operator-that-was-renamed-since.sh`.
 
-**How it showed.** `repair` from before an upgrade that renamed an operator starts that operator empty, and can make right rows wrong. Start before it had state, or after the upgrade.
+**How it showed.** `repair --apply` from before an upgrade that renamed a window started it empty, turned a right total of 200 into 100, and exited with 0.
 
-**Cause,** from reading the code. `CapturedMeanings.againstTrial` takes every operator that the code lacks for one that may be dropped.
+**Cause.** A trial took every operator that the code lacks for one that may be dropped.
 
-**Still open.** No fix was tried. It was found minutes before the last landing, too late to try a stricter check for false refusals.
+**Fix.** `UpgradeCheck.refusalOfRenaming` objects if an operator with state is gone and another is new. Either alone is still run, as the manual says. Handing the state over would be a guess, which an upgrade does not make either.
 
-**Test.** `faults/known/trials/repair-empties-an-operator-that-was-renamed-since.sh`.
+**Test.** `UnsoundTrialsIT.aRenamedOperatorStartsEmptyOnlyOnRequest`, which failed before. There was no time for ten runs.
+
+**Cost.** Code that drops one operator and adds an unrelated one needs `--keep-state` for the new one.

@@ -1,11 +1,13 @@
 # A trial runs on state that it could not check
 
-**Found by** a tester of the operator's tools, a model.
+**Found by** a tester of the operator's tools, a model, with `trial-runs-on-state-that-it-could-not-check.sh`.
 
-**How it showed.** `try` and the `repair` of an ended pipeline run Java code whose keys have changed behind a new step, though `upgrade` refuses it, and can give wrong corrections. Start before there was any state.
+**How it showed.** `try --corrections` and the `repair` of an ended pipeline ran Java code whose keys had changed behind a new step, which `upgrade` refuses, and corrected a right line.
 
-**Cause,** from reading the code. A trial does not ask for `StateMeaningCheck.refusalUnlessTried`, as an upgrade does.
+**Cause.** A trial did not ask for `StateMeaningCheck.refusalUnlessTried`.
 
-**Still open.** No fix was tried. It was found minutes before the last landing, too late to try a stricter check for false refusals.
+**Fix.** It does, as an upgrade and the repair of a running pipeline did already.
 
-**Test.** `faults/known/trials/trial-runs-on-state-that-it-could-not-check.sh`.
+**Test.** `UnsoundTrialsIT.keysBehindANewStepNeedTheirUsersWord`, which failed before. There was no time for ten runs.
+
+**Cost.** Those two commands need `--keep-state` wherever `upgrade` does, even for a harmless change. An operator whose keys come from a window is the common case.

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 
@@ -15,19 +16,22 @@ public final class AppliedRepair {
 
   private final ClusterClient client;
   private final String pipeline;
-  private final long epoch;
+  private final long lastEpoch;
+  private final Map<String, Long> earlierEpochs;
   private final RepairedOutputs outputs;
   private final LastValues.Count count;
 
   AppliedRepair(
       ClusterClient client,
       String pipeline,
-      long epoch,
+      long lastEpoch,
+      Map<String, Long> earlierEpochs,
       RepairedOutputs outputs,
       LastValues.Count count) {
     this.client = client;
     this.pipeline = pipeline;
-    this.epoch = epoch;
+    this.lastEpoch = lastEpoch;
+    this.earlierEpochs = earlierEpochs;
     this.outputs = outputs;
     this.count = count;
   }
@@ -40,6 +44,7 @@ public final class AppliedRepair {
   public List<String> awaitRefusals() throws IOException {
     List<String> found = new ArrayList<>();
     for (String output : count.keys().keySet()) {
+      long epoch = earlierEpochs.getOrDefault(output, lastEpoch);
       if (outputs.rowsSetAside(output, epoch) == null) {
         continue;
       }
@@ -56,7 +61,7 @@ public final class AppliedRepair {
 
   private boolean awaitPublished() throws IOException {
     Instant end = Instant.now().plus(PATIENCE);
-    while (client.status(pipeline).published() < epoch) {
+    while (client.status(pipeline).published() < lastEpoch) {
       if (Instant.now().isAfter(end)) {
         return false;
       }

@@ -24,12 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class CapturedMeanings {
   private record Side(Path jar, Map<String, String> parameters, Plan plan) {}
 
-  private enum Purpose {
-    UPGRADE,
-    REPAIR,
-    TRIAL
-  }
-
   private CapturedMeanings() {}
 
   /**
@@ -76,15 +70,7 @@ public final class CapturedMeanings {
     Path oldJar = jarOf(store, start.version());
     try {
       var was = new Side(oldJar, start.version().submission().parameters(), start.version().plan());
-      refuse(
-          refusal(
-              store,
-              history,
-              start,
-              was,
-              new Side(jar, parameters, plan),
-              kept,
-              repairs ? Purpose.REPAIR : Purpose.UPGRADE));
+      refuse(refusal(store, history, start, was, new Side(jar, parameters, plan), kept, repairs));
     } finally {
       Files.delete(oldJar);
     }
@@ -109,7 +95,7 @@ public final class CapturedMeanings {
             new Side(jar, was, repaired.version().plan()),
             new Side(jar, parameters, plan),
             kept,
-            Purpose.UPGRADE));
+            false));
   }
 
   /**
@@ -152,16 +138,21 @@ public final class CapturedMeanings {
           Dataflow.of(code.get(), parameters)
               .plan(ran.width(), Map.of())
               .withKeyGroupsOf(ran.plan());
-      return unfitTypes(start, plan) != null
-          ? null // The trial itself says so.
-          : refusal(
+      if (UpgradeCheck.refusalOfTrial(ran.plan(), start.snapshots(), plan) != null) {
+        return null; // The trial itself says so.
+      }
+      String refusal =
+          refusal(
               store,
               history,
               start,
               new Side(own, next.submission().parameters(), next.plan()),
               new Side(jar == null ? own : jar, parameters, plan),
               kept,
-              Purpose.TRIAL);
+              true);
+      return refusal != null
+          ? refusal
+          : UpgradeCheck.refusalOfRenaming(next.plan(), start.snapshots(), plan, kept);
     } finally {
       Files.delete(own);
     }
@@ -187,7 +178,7 @@ public final class CapturedMeanings {
       Side was,
       Side is,
       List<String> kept,
-      Purpose purpose)
+      boolean mendsTotals)
       throws IOException {
     try (var before = PipelineCode.load(was.jar);
         var after = PipelineCode.load(is.jar);
@@ -200,12 +191,11 @@ public final class CapturedMeanings {
               start.snapshots(),
               new CapturedSamples(store, history),
               kept);
-      if (purpose != Purpose.UPGRADE) {
+      if (mendsTotals) {
         check.mendingTotals();
       }
-      return purpose == Purpose.TRIAL
-              || (JarClasses.areSame(was.jar, is.jar)
-                  && UpgradeCheck.meanTheSame(was.parameters, is.parameters))
+      return JarClasses.areSame(was.jar, is.jar)
+              && UpgradeCheck.meanTheSame(was.parameters, is.parameters)
           ? check.refusal()
           : check.refusalUnlessTried();
     }

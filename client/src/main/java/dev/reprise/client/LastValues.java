@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -73,18 +74,21 @@ public final class LastValues {
   }
 
   /**
-   * Stores the parts. {@code marksAppends} says whether the corrections tell events from values.
+   * Stores the parts, but not of the outputs that are {@code done}. {@code marksAppends} says
+   * whether the corrections tell events from values.
    */
-  Count stage(CorrectionSorter.Places places, boolean marksAppends, int level) throws IOException {
+  Count stage(CorrectionSorter.Places places, Set<String> done, boolean marksAppends, int level)
+      throws IOException {
     storesIds = level >= CorrectedIds.FIRST_LEVEL;
     Count count =
         CorrectionSorter.sort(
             folder,
             places,
-            (output, id, message) ->
-                routes
-                    .computeIfAbsent(output, _ -> routeTo(output, marksAppends))
-                    .add(id, message));
+            (output, id, message) -> {
+              if (!done.contains(output)) {
+                routes.computeIfAbsent(output, _ -> routeTo(output, marksAppends)).add(id, message);
+              }
+            });
     for (Route route : routes.values()) {
       route.cut();
     }

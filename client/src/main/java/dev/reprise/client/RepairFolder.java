@@ -53,7 +53,7 @@ record RepairFolder(Path path, Store files, RepairedState state) {
       checkIsOfLastEpoch(history);
     } else if (own.getLast().number() != history.lastEpoch()) {
       throw new IllegalArgumentException(
-          "%s carried on from this repair without --apply, and has committed epoch %d since, so its last values could overwrite newer ones. Apply by hand those of the keys that have not been written since"
+          "%s carried on from this repair without --apply, or without it for every output, and has committed epoch %d since, so its last values could overwrite newer ones. Apply by hand those of the keys that have not been written since"
               .formatted(state.pipeline(), history.lastEpoch()));
     }
     Version last = history.committed();

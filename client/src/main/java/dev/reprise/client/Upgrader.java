@@ -25,6 +25,7 @@ import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Stamp;
@@ -61,6 +62,9 @@ final class Upgrader {
   private @Nullable Map<String, KeyMeaning> applied;
 
   private @Nullable AppliedRepair written;
+
+  /** By output, the epoch in which an earlier upgrade gave it the repair's last values. */
+  private final Map<String, Long> appliedIn = new HashMap<>();
 
   private @Nullable ForkClaim claim;
   private boolean inputsWhole;
@@ -137,15 +141,21 @@ final class Upgrader {
     if (own.isEmpty() || applied == null) {
       return !own.isEmpty();
     }
+    List<Epoch> wrote = own.stream().filter(it -> it.sizes().outputBytes() > 0).toList();
+    boolean forgotten = wrote.stream().anyMatch(it -> it.commitChange() == 0);
+    for (Epoch epoch : forgotten ? List.<Epoch>of() : wrote) {
+      for (TaskSnapshot task : new Manifest(store, name).snapshots(epoch)) {
+        task.staged().forEach(part -> appliedIn.put(part.output(), epoch.number()));
+      }
+    }
     Submission running = current.submission();
     try (PipelineCode loaded = PipelineCode.load(folder.jar())) {
       Dataflow code = Dataflow.of(loaded.get(), running.parameters());
       var outputs = outputs(running, current.plan(), code);
       var count = CorrectionSorter.sort(folder.path(), outputs, (_, _, _) -> {});
-      written = new AppliedRepair(client, name, own.getLast().number(), outputs, count);
+      written = new AppliedRepair(client, name, own.getLast().number(), appliedIn, outputs, count);
     }
-    return written.count().keys().isEmpty()
-        || own.stream().anyMatch(it -> it.sizes().outputBytes() > 0);
+    return forgotten || appliedIn.keySet().containsAll(written.count().keys().keySet());
   }
 
   private RepairedOutputs outputs(Submission submission, Plan plan, Dataflow code) {
@@ -318,8 +328,13 @@ final class Upgrader {
         lastValues = requireNonNull(repair).lastValues(store, history.lastEpoch() + 1, plan);
         var outputs = outputs(submission, plan, dataflow);
         var count =
-            lastValues.stage(outputs, dataflow.saysWhereItAppends(), client.overview().level());
-        written = new AppliedRepair(client, name, history.lastEpoch() + 1, outputs, count);
+            lastValues.stage(
+                outputs,
+                appliedIn.keySet(),
+                dataflow.saysWhereItAppends(),
+                client.overview().level());
+        written =
+            new AppliedRepair(client, name, history.lastEpoch() + 1, appliedIn, outputs, count);
       }
       FolderCheck.claim(job, store, url -> forks || !own.surelyInclude(url));
       origin =
@@ -380,7 +395,8 @@ final class Upgrader {
       tables.run(history.lastEpoch(), Pedigree.FIRST_TIMELINE, 1);
       asked = true;
 
-      return client.ask(new Request.Submit(id, submission, plan, origin, claim.attemptsBefore()));
+      return client.ask(
+          new Request.Submit(id, submission, plan, origin, requireNonNull(claim).attemptsBefore()));
     } catch (IllegalArgumentException refused) {
       if (!sameJar) {
         store.delete(code.name());

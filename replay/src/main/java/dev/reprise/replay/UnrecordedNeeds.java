@@ -1,6 +1,7 @@
 package dev.reprise.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
@@ -41,21 +42,28 @@ public final class UnrecordedNeeds {
     try (Code production = Code.of(bundle, scratch);
         Code code = Code.of(jar, bundle, scratch);
         ChainParts parts = ChainParts.of(bundle, scratch)) {
+      var texts = new Base64Columns();
       for (Bundle part : parts.all()) {
         try (Tape tape = part.tape()) {
-          compare(tape, answers.givenTo(code), production);
+          compare(tape, answers.givenTo(code), production, texts);
         }
       }
+      texts.refuseAny();
     }
   }
 
   private static void compare(
-      Tape tape, Answers.Supplied code, Supplier<PipelineDefinition> production)
+      Tape tape,
+      Answers.Supplied code,
+      Supplier<PipelineDefinition> production,
+      Base64Columns texts)
       throws IOException, CannotVerify {
     long attempt = -1;
     String input = null;
     String header = null;
     List<String> columns = new ArrayList<>();
+    List<String> newTexts = new ArrayList<>();
+    boolean partitions = false;
     for (Frame frame; (frame = tape.next()) != null; ) {
       if (frame instanceof Frame.Opening opening && opening.header().attempt() != attempt) {
         attempt = opening.header().attempt();
@@ -64,6 +72,8 @@ public final class UnrecordedNeeds {
         if (is == null
             || (!is.hasLookups()
                 && is.neededHeader(input) == null
+                && !is.needsPartitions(input)
+                && is.textColumns(input).isEmpty()
                 && is.neededColumns(input).isEmpty())) {
           return;
         }
@@ -75,6 +85,20 @@ public final class UnrecordedNeeds {
         header = was.neededHeader(input) == null ? is.neededHeader(input) : null;
         columns = new ArrayList<>(is.neededColumns(input));
         columns.removeAll(was.neededColumns(input));
+        newTexts = new ArrayList<>(is.textColumns(input));
+        newTexts.removeAll(was.textColumns(input));
+        partitions = is.needsPartitions(input) && !was.needsPartitions(input);
+      } else if (!newTexts.isEmpty()
+          && frame instanceof Step step
+          && step.cause() instanceof LogEntry.Lines read) {
+        texts.note(requireNonNull(input), newTexts, read);
+      } else if (partitions
+          && frame instanceof Step step
+          && step.cause() instanceof LogEntry.Lines read
+          && lacksHeaders(read.lines())) {
+        throw new CannotVerify(
+            "this script reads the partitions of %s, which production did not declare, and so did not record. Deploy it, and judge it on later captures"
+                .formatted(input));
       } else if (!columns.isEmpty()
           && frame instanceof Step step
           && step.cause() instanceof LogEntry.Lines read) {
@@ -102,6 +126,13 @@ public final class UnrecordedNeeds {
         }
       }
     }
+  }
+
+  private static boolean lacksHeaders(Bytes lines) {
+    return lines.length() > 0
+        && new String(lines.toArray(), UTF_8)
+            .lines()
+            .noneMatch(it -> MessageTrees.isMessage(it) && MessageTrees.decoded(it).has("headers"));
   }
 
   /** A name may itself have dots. */

@@ -99,6 +99,16 @@ public interface Scripted {
     return Map.of();
   }
 
+  /** The inputs whose partitions' values it asks for as headers. No others have them recorded. */
+  default Set<String> partitionedInputs() {
+    return Set.of();
+  }
+
+  /** By input, the paths of the columns that it asks for as text, even if a file has bytes. */
+  default Map<String, List<String>> textColumns() {
+    return Map.of();
+  }
+
   /** By input, the paths of the columns that it asks its table for. No others are recorded. */
   default Map<String, List<String>> neededColumns() {
     return Map.of();

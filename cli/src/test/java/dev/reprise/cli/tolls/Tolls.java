@@ -13,9 +13,9 @@ public final class Tolls implements PipelineDefinition {
   public void define(Pipeline pipeline) {
     String region = pipeline.parameter("region", "");
     long lorry = Long.parseLong(pipeline.parameter("lorry"));
-    pipeline
-        .read("crossings", Crossing.class)
-        .untimed()
+    String step = pipeline.parameter("step", "");
+    var crossings = pipeline.read("crossings", Crossing.class).untimed();
+    (step.isEmpty() ? crossings : crossings.operator(step))
         .keyBy(it -> region + it.plate())
         .process(
             "bill",

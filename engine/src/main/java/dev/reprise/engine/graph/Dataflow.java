@@ -216,6 +216,16 @@ public final class Dataflow {
     return script == null ? List.of() : script.neededColumns().getOrDefault(input, List.of());
   }
 
+  /** As {@link Scripted#partitionedInputs}. */
+  public boolean needsPartitions(String input) {
+    return script != null && script.partitionedInputs().contains(input);
+  }
+
+  /** As {@link Scripted#textColumns}. */
+  public List<String> textColumns(String input) {
+    return script == null ? List.of() : script.textColumns().getOrDefault(input, List.of());
+  }
+
   public boolean hasLookups() {
     return !lookupTypes.isEmpty();
   }

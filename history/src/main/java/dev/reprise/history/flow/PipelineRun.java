@@ -229,7 +229,7 @@ public final class PipelineRun implements Closeable {
     Snapshots usable = from.withState();
     // An upgrade that production made stands, whatever this release would say of it.
     if (isOtherCode && !from.tasks.isEmpty() && (own == null || candidate.code != null)) {
-      checkUpgrade(from.plan, usable.plan, wires.is, capture);
+      checkUpgrade(from, wires.is, capture);
     }
 
     Dataflow production = isOtherCode ? define(jars.of(capture), ran.parameters(), log) : null;
@@ -324,37 +324,8 @@ public final class PipelineRun implements Closeable {
         : EndOfInput.resumed(all);
   }
 
-  /**
-   * Only the operators that have state must be such as an upgrade accepts, but in the whole graph.
-   */
-  private static void checkUpgrade(Plan whole, Plan stateful, Plan plan, Capture capture)
-      throws CannotVerify {
-    List<Plan.Operator> before = new ArrayList<>();
-    for (Plan.Operator was : whole.operators()) {
-      Plan.Operator is =
-          stateful.operators().contains(was)
-              ? was
-              : plan.operators().stream()
-                  .filter(it -> it.name().equals(was.name()))
-                  .findAny()
-                  .orElse(was);
-      before.add(
-          new Plan.Operator(
-              is.name(),
-              is.kind(),
-              is.parallelism(),
-              is.inputSchema(),
-              is.keySchema(),
-              is.stateSchema(),
-              was.ports(),
-              is.partitions(),
-              is.encoding(),
-              is.rules()));
-    }
-    List<String> all = before.stream().map(Plan.Operator::name).toList();
-    String refusal =
-        UpgradeCheck.refusal(
-            new Plan(whole.keyGroups(), before), List.of(), Map.of(), plan, Map.of(), all);
+  private static void checkUpgrade(Snapshots from, Plan plan, Capture capture) throws CannotVerify {
+    String refusal = UpgradeCheck.refusalOfTrial(from.plan, from.tasks, plan);
     if (refusal != null) {
       throw new CannotVerify(
           "in epoch %s, %s"

@@ -11,9 +11,12 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,69 @@ public final class UpgradeCheck {
       Map<String, String> reads,
       List<String> dropped) {
     return refusal(was, snapshots, read, plan, reads, dropped, false);
+  }
+
+  /** In a trial, only the operators that have state must fit, but in the whole graph. */
+  public static @Nullable String refusalOfTrial(
+      Plan whole, List<TaskSnapshot> snapshots, Plan plan) {
+    Set<String> stateful = withState(snapshots);
+    List<Plan.Operator> before = new ArrayList<>();
+    for (Plan.Operator was : whole.operators()) {
+      Plan.Operator is =
+          stateful.contains(was.name())
+              ? was
+              : plan.operators().stream()
+                  .filter(it -> it.name().equals(was.name()))
+                  .findAny()
+                  .orElse(was);
+      before.add(
+          new Plan.Operator(
+              is.name(),
+              is.kind(),
+              is.parallelism(),
+              is.inputSchema(),
+              is.keySchema(),
+              is.stateSchema(),
+              was.ports(),
+              is.partitions(),
+              is.encoding(),
+              is.rules()));
+    }
+    List<String> all = before.stream().map(Plan.Operator::name).toList();
+    return refusal(new Plan(whole.keyGroups(), before), List.of(), Map.of(), plan, Map.of(), all);
+  }
+
+  /**
+   * A trial may lack an operator that has state, or have a new one. Both at once may be a renaming,
+   * after which the empty operator would correct right lines.
+   *
+   * @param kept the new operators that may start empty all the same
+   */
+  public static @Nullable String refusalOfRenaming(
+      Plan was, List<TaskSnapshot> snapshots, Plan plan, List<String> kept) {
+    List<String> lost = onlyIn(was, plan).filter(withState(snapshots)::contains).toList();
+    List<String> empty = onlyIn(plan, was).filter(it -> !kept.contains(it)).toList();
+    return lost.isEmpty() || empty.isEmpty()
+        ? null
+        : "the new code lacks %s, whose state would be lost, and %s would start empty. If an operator was renamed, keep its name; to go on all the same, add --keep-state %s"
+            .formatted(
+                String.join(", ", lost),
+                String.join(", ", empty),
+                String.join(" --keep-state ", empty));
+  }
+
+  private static Stream<String> onlyIn(Plan one, Plan other) {
+    List<String> others = other.operators().stream().map(Plan.Operator::name).toList();
+    return one.operators().stream()
+        .filter(it -> it.kind() != Plan.Kind.SOURCE && !others.contains(it.name()))
+        .map(Plan.Operator::name);
+  }
+
+  private static Set<String> withState(List<TaskSnapshot> snapshots) {
+    return snapshots.stream()
+        .filter(it -> !it.runs().isEmpty())
+        .map(TaskSnapshot::operator)
+        .collect(Collectors.toSet());
   }
 
   private static @Nullable String refusal(

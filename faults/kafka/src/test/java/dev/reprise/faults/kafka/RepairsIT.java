@@ -481,6 +481,34 @@ class RepairsIT {
     assertThat(new Manifest(rig.cluster.store(), name).read().lastEpoch()).isEqualTo(last);
   }
 
+  @Test
+  void aSecondApplyWritesJustTheOutputsThatTheFirstLeft() throws Exception {
+    server.sql(
+        "CREATE TABLE early (id text PRIMARY KEY, n bigint); CREATE TABLE tardy (LIKE early"
+            + " INCLUDING ALL)");
+    String script =
+        table("early", "early", "n")
+            + table("tardy", "tardy", "n")
+            + "INSERT INTO early SELECT id, n * %1$d FROM events; INSERT INTO tardy SELECT id, n *"
+            + " %1$d FROM events;";
+    submit("halves", script.formatted(100), "a", 7);
+    awaitRows("tardy", "a|700");
+    assertThat(repair(script.formatted(1), 1, "--stop")).as(said).isZero();
+    assertThat(run("upgrade", name, "--repair", mended, "--apply", "--keys=tardy=append"))
+        .as(said)
+        .isZero();
+    awaitRows("early", "a|7");
+    server.sql("UPDATE early SET n = 8");
+
+    assertThat(run("upgrade", name, "--repair", mended, "--apply")).as(said).isZero();
+    long last = new Manifest(rig.cluster.store(), name).read().lastEpoch();
+    Rig.eventually(() -> rig.client.status(name).published() == last);
+    assertThat(server.sql("TABLE tardy")).containsExactly("a|7");
+    assertThat(server.sql("TABLE early")).containsExactly("a|8");
+    assertThat(run("upgrade", name, "--repair", mended, "--apply")).as(said).isZero();
+    assertThat(new Manifest(rig.cluster.store(), name).read().lastEpoch()).isEqualTo(last);
+  }
+
   /**
    * The bug and the fix each write random queries to a table of their own, to one that had rows,
    * and to two columns of a third. The same fix also runs for real, into copies of those tables.

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -23,6 +24,7 @@ import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepText;
 import dev.reprise.sql.plan.steps.UniqueKey;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.net.URLDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -34,6 +36,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -575,15 +578,30 @@ final class Translator implements Translation {
   }
 
   private List<String> neededColumns() {
+    return columnsInUrls(
+        "^iceberg:.*?[?&]columns=([^&]+)",
+        it -> it.replace("\\,", ",").replace("%26", "&").replace("%25", "%"));
+  }
+
+  private List<String> textColumns() {
+    return columnsInUrls("[?&]format=parquet.*&text=([^&]+)", it -> URLDecoder.decode(it, UTF_8));
+  }
+
+  private List<String> partitionedInputs() {
+    return outline.inputs.entrySet().stream()
+        .filter(it -> it.getValue().matches(".*[?&]partitions=headers(&.*)?"))
+        .map(it -> JavaSource.quote(it.getKey()))
+        .toList();
+  }
+
+  private List<String> columnsInUrls(String pattern, UnaryOperator<String> unescape) {
     List<String> entries = new ArrayList<>();
     outline.inputs.forEach((input, url) -> {
-      Matcher option = Pattern.compile("^iceberg:.*?[?&]columns=([^&]+)").matcher(url);
+      Matcher option = Pattern.compile(pattern).matcher(url);
       if (option.find()) {
         List<String> paths =
             Stream.of(option.group(1).split("(?<!\\\\),"))
-                .map(it ->
-                    JavaSource.quote(
-                        it.replace("\\,", ",").replace("%26", "&").replace("%25", "%")))
+                .map(it -> JavaSource.quote(unescape.apply(it)))
                 .toList();
         entries.add(
             "Map.entry(%s, List.of(%s))"
@@ -657,6 +675,14 @@ final class Translator implements Translation {
         return Map.ofEntries(%s);
       }
 
+      public Map<String, List<String>> textColumns() {
+        return Map.ofEntries(%s);
+      }
+
+      public Set<String> partitionedInputs() {
+        return Set.of(%s);
+      }
+
       public Map<String, String> neededHeaders() {
         return Map.ofEntries(%s);
       }
@@ -677,6 +703,8 @@ final class Translator implements Translation {
             JavaSource.list(settledAtBarriers),
             JavaSource.list(askOnlyWhetherLate),
             JavaSource.list(neededColumns()),
+            JavaSource.list(textColumns()),
+            JavaSource.list(partitionedInputs()),
             JavaSource.list(neededHeaders()),
             JavaSource.list(List.copyOf(upsertedOutputs)),
             source.members());
