@@ -12,4 +12,4 @@
 
 **What failed on the way.** Nothing. `primary` would have stopped the lookups that name only a standby.
 
-**Cost.** Such lookups now load the primary. A connection that was opened while only a standby answered stays with that.
+**Cost.** Such lookups now load the primary. A connection that was opened while only a standby answered stayed with that, until [a later fix](lookup-stays-on-the-standby.md).

@@ -6,12 +6,10 @@
 
 **Cause.** The rewind looked only at the keys that the undone epochs had written, as they had spelt them, and the table had no such row to delete.
 
-**Fix.** A sink says whether it may alter keys, which PostgreSQL does for a bounded type or a trigger that runs before each row. If such a table lacks a key that was written to it, it is treated like one that rounds its keys: all its keys are compared, and the captured output is written again in order.
+**Still open.** The case is `faults/known/tables/step-back-misses-a-key-that-the-table-trims.sh`.
 
-**Test.** `RewindIT.aStepBackFindsTheKeysThatATableHasTrimmed`. The test was written with the fix, and not run without it. The original script showed the failure.
+**The attempt.** Commit 5ca4abd5e let a sink say whether it may alter keys, which PostgreSQL did for a bounded type or a trigger that runs before each row. If such a table lacked a key that was written to it, it was treated like one that rounds its keys: all its keys were compared, and the captured output was written again in order.
 
-**What failed on the way.** Treating every such table so was dropped on paper. A `varchar(255)` key and a trigger for `updated_at` are common, and each step back would have written all their rows again.
+**Why it was undone.** It [deleted rows that it should have left](step-back-deletes-others-rows-under-a-varchar-key.md), under plainer use than this bug needs.
 
-**What is left.** The sign is missing if a key was deleted under a second spelling before the epoch, and written under the table's own after it, and no other key is respelt. Its earlier row then comes back. That was reasoned, and not run.
-
-**Cost.** One more pass over the temporary files of such a table. If somebody else has deleted one of its rows, `--tables rewind` now compares all its keys, and so may delete others' rows, as the manual says that it can.
+**What is left to try.** Ask the table for each written key as it would keep it, by a cast or by an insert that is rolled back, and compare just those. Counting only the missing keys that are longer than their `varchar(n)` was not tried, since such a table would still lose other writers' rows.

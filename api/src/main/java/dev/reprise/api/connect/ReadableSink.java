@@ -37,11 +37,6 @@ public interface ReadableSink extends Sink {
    */
   record Stakes(String outsiders, List<String> marks, boolean hasDependents, boolean hasSetAside) {}
 
-  /** Whether it may keep a row under another key than it was given, as by trimming that. */
-  default boolean mayAlterKeys(RowSchema schema) throws IOException {
-    return false;
-  }
-
   /** Gives all that has been published to the place, and perhaps some that is on its way. */
   Stakes readAll(@Nullable RowSchema schema, Holdings into) throws IOException;
 }

@@ -242,13 +242,6 @@ public final class KeyedPlace {
           && published.since(epoch, terms.undoneUntil(), sides.undone()::add)) {
         keys = alone ? TableDifference.Keys.UNDONE : TableDifference.Keys.WRITTEN;
       }
-      RowSchema schema = StagedRows.schemaOf(rows);
-      if (keys != TableDifference.Keys.RESPELT
-          && schema != null
-          && sink.mayAlterKeys(schema)
-          && difference.lacksAWrittenKey(sides)) {
-        keys = TableDifference.Keys.RESPELT;
-      }
       difference.compare(sides, keys);
       if (terms.unshared() || difference.differing() == 0) {
         return;

@@ -9,13 +9,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,39 +77,14 @@ final class TableDifference implements Closeable {
   }
 
   void compare(Sides sides, Keys keys) throws IOException {
-    fold(sides, 0, share -> compare(share, keys));
+    compare(sides, keys, 0);
     if (keys == Keys.RESPELT) {
       sides.later.forEach(changes.later::add);
     }
   }
 
-  /** Whether a key was last given a value, but is not held as it was spelt. */
-  boolean lacksAWrittenKey(Sides sides) throws IOException {
-    var lacks = new AtomicBoolean();
-    fold(
-        sides,
-        0,
-        share -> {
-          Map<ByteBuffer, KeyValue> written = new HashMap<>(share.copied.last);
-          written.putAll(share.later.last);
-          written.putAll(share.undone.last);
-          written.keySet().removeAll(share.held.last.keySet());
-          if (!written.values().stream().allMatch(KeyValue::deletes)) {
-            lacks.set(true);
-          }
-        });
-    return lacks.get();
-  }
-
-  /** What each side has of some keys. */
-  private record FoldedShare(Fold held, Fold copied, Fold later, Fold undone) {}
-
-  private interface ShareTaker {
-    void take(FoldedShare share) throws IOException;
-  }
-
-  private void fold(Sides sides, int depth, ShareTaker taker) throws IOException {
-    if (foldIfItFits(sides, taker)) {
+  private void compare(Sides sides, Keys keys, int depth) throws IOException {
+    if (compareIfItFits(sides, keys)) {
       return;
     }
     List<Sides> shares = new ArrayList<>();
@@ -135,7 +108,7 @@ final class TableDifference implements Closeable {
                     .add(it));
       }
       for (Sides share : shares) {
-        fold(share, depth + 1, taker);
+        compare(share, keys, depth + 1);
       }
     } finally {
       for (Sides share : shares) {
@@ -144,7 +117,7 @@ final class TableDifference implements Closeable {
     }
   }
 
-  private boolean foldIfItFits(Sides sides, ShareTaker taker) throws IOException {
+  private boolean compareIfItFits(Sides sides, Keys keys) throws IOException {
     var held = new Fold(sides.held);
     var copied = new Fold(sides.copied);
     var later = new Fold(sides.later);
@@ -152,15 +125,6 @@ final class TableDifference implements Closeable {
     if (Stream.of(held, copied, later, undone).anyMatch(Fold::isTooLarge)) {
       return false;
     }
-    taker.take(new FoldedShare(held, copied, later, undone));
-    return true;
-  }
-
-  private void compare(FoldedShare share, Keys keys) throws IOException {
-    Fold held = share.held;
-    Fold copied = share.copied;
-    Fold later = share.later;
-    Fold undone = share.undone;
     Set<ByteBuffer> all = new LinkedHashSet<>();
     (keys == Keys.UNDONE
             ? List.of(undone)
@@ -184,6 +148,7 @@ final class TableDifference implements Closeable {
         }
       }
     }
+    return true;
   }
 
   /** Each key's last value in a file, until those take too much memory. */

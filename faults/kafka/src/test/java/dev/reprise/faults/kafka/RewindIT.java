@@ -187,7 +187,7 @@ class RewindIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"bounded", "triggered"})
-  void aStepBackFindsTheKeysThatATableHasTrimmed(String name) throws Exception {
+  void aKeyThatSomebodyHasDeletedCostsNoOtherWriterItsRows(String name) throws Exception {
     server.sql(
         name.equals("bounded")
             ? "CREATE TABLE bounded (k varchar(4) PRIMARY KEY, n int8)"
@@ -202,7 +202,7 @@ class RewindIT {
         CREATE TABLE numbers (n BIGINT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'csv', 'source.monitor-interval' = '1s');
         CREATE TABLE o (k STRING PRIMARY KEY NOT ENFORCED, n BIGINT)
           WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%d/postgres', 'table-name' = '%s', 'username' = 'postgres');
-        INSERT INTO o SELECT CAST(n / 10 AS STRING) || '       ', n FROM numbers
+        INSERT INTO o SELECT CAST(n / 10 AS STRING), n FROM numbers
         """
             .formatted(input, server.port(), name);
     Path script = Files.writeString(dir.resolve(name + ".sql"), query + ";");
@@ -213,11 +213,12 @@ class RewindIT {
     long epoch = new Manifest(rig.cluster.store(), name).read().lastEpoch() + 1;
     Files.writeString(input.resolve("b.csv"), "12\n22\n");
     Rig.eventually(() -> server.sql(all).equals(List.of("12", "22", "31")));
+    server.sql("INSERT INTO %s VALUES ('x', 99); DELETE FROM %1$s WHERE n = 22".formatted(name));
 
     Files.writeString(script, query + "WHERE MOD(n, 10) = 1;");
     run("upgrade", name, script, "--from-epoch", epoch, "--republish", "--tables", "rewind")
         .orThrow();
-    assertThat(server.sql(all)).containsExactly("11", "31");
+    assertThat(server.sql(all)).containsExactly("11", "31", "99");
     rig.client.cancel(name);
   }
 

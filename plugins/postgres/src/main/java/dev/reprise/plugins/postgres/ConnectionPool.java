@@ -1,13 +1,17 @@
 package dev.reprise.plugins.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.InterruptedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The connections that all of a node's tasks share for one lookup. */
@@ -16,13 +20,7 @@ final class ConnectionPool {
 
   /** A statement that the server kept would keep its parameters' types when a column's changed. */
   private static final Map<String, String> OPTIONS =
-      Map.of(
-          "stringtype",
-          "unspecified",
-          "prepareThreshold",
-          "0",
-          "targetServerType",
-          "preferPrimary");
+      Map.of("stringtype", "unspecified", "prepareThreshold", "0");
 
   private static final String SETTINGS =
       "SET timezone = 'UTC'; SET extra_float_digits = 1; SET bytea_output = hex; SET array_nulls ="
@@ -36,6 +34,9 @@ final class ConnectionPool {
   private final Semaphore permits;
   private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
   private final AtomicInteger users = new AtomicInteger();
+
+  /** The connections that found no primary, and the {@link System#nanoTime} to look again. */
+  private final Map<Connection, Long> fallbacks = new ConcurrentHashMap<>();
 
   private ConnectionPool(TableUrl url, int size) {
     this.url = url;
@@ -60,8 +61,7 @@ final class ConnectionPool {
       throw new InterruptedIOException();
     }
     try {
-      Connection kept = idle.poll();
-      Connection connection = kept != null ? kept : url.connect(OPTIONS, SETTINGS);
+      Connection connection = take();
       try {
         return query.on(connection);
       } finally {
@@ -78,6 +78,56 @@ final class ConnectionPool {
     }
   }
 
+  private Connection take() throws SQLException {
+    for (Connection kept; (kept = idle.poll()) != null; ) {
+      Long until = fallbacks.get(kept);
+      if (until == null || System.nanoTime() - until < 0) {
+        return kept;
+      }
+      close(kept);
+    }
+    long began = System.nanoTime();
+    Connection connection = connect();
+    try {
+      if (isFallback(connection)) {
+        long now = System.nanoTime();
+        long seconds = Long.parseLong(requireNonNullElse(url.option("hostRecheckSeconds"), "10"));
+        // Waiting for a silent primary must not take up most of the time.
+        fallbacks.put(
+            connection, now + Math.max(TimeUnit.SECONDS.toNanos(seconds), 5 * (now - began)));
+      }
+    } catch (SQLException e) {
+      close(connection);
+      throw e;
+    }
+    return connection;
+  }
+
+  private Connection connect() throws SQLException {
+    var preferring = new HashMap<>(OPTIONS);
+    preferring.put("targetServerType", "preferPrimary");
+    try {
+      return url.connect(preferring, SETTINGS);
+    } catch (SQLException e) {
+      if (!Sql.reason(e).contains("preferPrimary")) {
+        throw e;
+      }
+      return url.connect(OPTIONS, SETTINGS); // Only then does the driver say why a server refuses.
+    }
+  }
+
+  private boolean isFallback(Connection connection) throws SQLException {
+    String wanted = url.option("targetServerType");
+    return url.hasSeveralServers()
+        && (wanted == null || wanted.equals("preferPrimary"))
+        && Sql.texts(connection, "SHOW transaction_read_only").contains("on");
+  }
+
+  private void close(Connection connection) throws SQLException {
+    fallbacks.remove(connection);
+    connection.close();
+  }
+
   void leave() throws SQLException {
     synchronized (OPEN) {
       if (users.decrementAndGet() > 0) {
@@ -90,7 +140,7 @@ final class ConnectionPool {
 
   private void closeIdle() throws SQLException {
     for (Connection next; (next = idle.poll()) != null; ) {
-      next.close();
+      close(next);
     }
   }
 }

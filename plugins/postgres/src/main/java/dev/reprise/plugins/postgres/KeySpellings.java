@@ -98,13 +98,16 @@ final class KeySpellings {
         "CREATE TEMP TABLE %s (LIKE %s, reprise_key text)".formatted(TABLE, RowLoader.STAGING));
   }
 
-  /** Passes each row on with the usual spelling as its {@link TableRow#key}, and its own values. */
-  TableRow.Receiver before(TableRow.Receiver next) {
-    return row ->
-        next.accept(
-            usual.containsKey(row.key())
-                ? new TableRow(row.change(), row.id(), usual.get(row.key()), row.values())
-                : row);
+  /** Whether the row's key has other spellings too. */
+  boolean areSeveral(TableRow row) {
+    return usual.containsKey(row.key());
+  }
+
+  /** The row with the usual spelling as its {@link TableRow#key}, and its own values. */
+  TableRow usual(TableRow row) {
+    return areSeveral(row)
+        ? new TableRow(row.change(), row.id(), usual.get(row.key()), row.values())
+        : row;
   }
 
   private static String names(List<Column> columns) {

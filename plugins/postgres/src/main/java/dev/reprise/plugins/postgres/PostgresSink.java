@@ -187,15 +187,6 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
     return setsAside ? use(own -> own.countSetAside(publisher, epoch)) : null;
   }
 
-  /** A {@code varchar(n)} drops excess spaces. */
-  @Override
-  public boolean mayAlterKeys(RowSchema schema) throws IOException {
-    return use(own ->
-        own.table().mayEditRows(own.connection())
-            || ColumnFit.of(own.table(), schema, url.option("id-column")).key().stream()
-                .anyMatch(it -> it.type().contains("(")));
-  }
-
   @Override
   public Stakes readAll(@Nullable RowSchema schema, Holdings into) throws IOException {
     return use(own -> {

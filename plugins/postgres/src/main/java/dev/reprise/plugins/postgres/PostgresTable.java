@@ -126,19 +126,6 @@ record PostgresTable(
     }
   }
 
-  /** Whether it or a partition has a trigger that runs before each row is written. */
-  boolean mayEditRows(Connection connection) throws SQLException {
-    return !Sql.texts(
-            connection,
-            """
-            SELECT 1 FROM pg_trigger WHERE tgtype & 3 = 3
-              AND tgrelid IN (SELECT ?::oid UNION SELECT relid::oid FROM pg_partition_tree(?::oid))\
-            """,
-            oid,
-            oid)
-        .isEmpty();
-  }
-
   String quoted() {
     return beside(name);
   }

@@ -55,7 +55,7 @@ final class RowBatches {
               true);
       if (refused != null) {
         for (List<Sink.Part> epoch : batch) {
-          new RowSieve(connection, loader, refusal).load(epoch);
+          new RowSieve(connection, loader, refusal, epoch).load();
         }
       }
     }

@@ -48,7 +48,11 @@ final class RowLoader {
   /** What a row sets in the one that it replaces. */
   private final List<Column> replaced;
 
+  /** The key's columns in which a row can be given another spelling. */
+  private final List<Column> respelt = new ArrayList<>();
+
   private RowOrigins origins = new RowOrigins();
+  private boolean ordered;
   private int turn;
   private boolean deletes;
 
@@ -74,7 +78,7 @@ final class RowLoader {
     replaced.removeAll(fit.key());
     for (Column column : loose) {
       if (column.keepsSpelling() && mayUpdate(column)) {
-        replaced.add(column);
+        respelt.add(column);
       }
     }
     List<Column> staged = stagedColumns();
@@ -199,6 +203,17 @@ final class RowLoader {
     }
   }
 
+  /** The same, where a later row wins even if it is another task's deletion. */
+  @Nullable SQLException tryToLoadInOrder(CopyWriter.Rows rows, boolean maySpread)
+      throws SQLException, IOException {
+    ordered = true;
+    try {
+      return tryToLoad(rows, maySpread);
+    } finally {
+      ordered = false;
+    }
+  }
+
   private void load(CopyWriter.Rows rows, boolean maySpread) throws SQLException, IOException {
     if (!stages) {
       CopyWriter.copy(
@@ -222,10 +237,58 @@ final class RowLoader {
     if (spreads && !maySpread) {
       throw new SQLException("a deletion changes other rows", SPREADS);
     }
+    if (deletes && !respelt.isEmpty()) {
+      respell();
+    }
     Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : summedUpsert());
     if (spreads) {
       Sql.run(connection, delete());
     }
+  }
+
+  /**
+   * Updates the keys that are deleted as the table spells them, and written in another way. No
+   * other key is set, since that fires its triggers and waits for whoever refers to its row.
+   */
+  private void respell() throws SQLException {
+    String held = spellingIn("reprise_target");
+    String rows =
+        "%s WHERE NOT reprise_deleted AND %s AND (%s) <> (%s) AND EXISTS (SELECT FROM %s reprise_old WHERE reprise_old.reprise_deleted AND %s AND (%3$s) = (%s))"
+            .formatted(
+                lastOfEachKey(),
+                hasKeyOf("reprise_last"),
+                held,
+                spellingIn("reprise_last"),
+                STAGING,
+                hasKeyOf("reprise_old"),
+                spellingIn("reprise_old"));
+    List<String> hashes =
+        Sql.texts(
+            connection,
+            "SELECT sum(%s) FROM %s reprise_target, %s HAVING count(*) > 0"
+                .formatted(hashOfRow(), table.quoted(), rows));
+    if (hashes.isEmpty()) {
+      return;
+    }
+    List<Column> set = new ArrayList<>(replaced);
+    set.addAll(respelt);
+    Sql.run(
+        connection,
+        "WITH reprise_rows AS (UPDATE %s reprise_target SET %s FROM %s RETURNING %s AS hash) SELECT %s FROM reprise_rows"
+            .formatted(
+                table.quoted(),
+                each(set, "%1$s = reprise_last.%1$s", ", "),
+                rows,
+                hashOfRow(),
+                change("+ coalesce(sum(hash), 0) - (" + hashes.getFirst() + ")")));
+  }
+
+  private String spellingIn(String row) {
+    return each(respelt, row + ".%1$s::text COLLATE \"C\"", ", ");
+  }
+
+  private String hasKeyOf(String row) {
+    return each(fit.key(), "reprise_target.%1$s = " + row + ".%1$s", " AND ");
   }
 
   /** The columns of its {@link RowChecksum}, in the table's order. */
@@ -339,7 +402,7 @@ final class RowLoader {
     copy.add(deleted ? "t" : "f");
     if (merges) {
       origins.next(row.id());
-      copy.add(origins.epoch());
+      copy.add(ordered ? turn : origins.epoch());
       copy.add(origins.task());
     }
   }
@@ -366,9 +429,7 @@ final class RowLoader {
   }
 
   private String deletedKeys() {
-    return "%s WHERE reprise_deleted AND %s"
-        .formatted(
-            lastOfEachKey(), each(fit.key(), "reprise_target.%1$s = reprise_last.%1$s", " AND "));
+    return "%s WHERE reprise_deleted AND %s".formatted(lastOfEachKey(), hasKeyOf("reprise_last"));
   }
 
   private String upsert() {

@@ -36,6 +36,8 @@ final class RowSieve {
   private final Connection connection;
   private final RowLoader loader;
   private final RowBatches.Refusal refusal;
+  private final List<Sink.Part> parts;
+  private final RespeltEpoch epoch;
   private final List<TableRow> held = new ArrayList<>();
   private long heldBytes;
 
@@ -58,18 +60,20 @@ final class RowSieve {
   /** Each key's last row, if it has clashed. */
   private final SequencedMap<@Nullable String, TableRow> waiting = new LinkedHashMap<>();
 
-  RowSieve(Connection connection, RowLoader loader, RowBatches.Refusal refusal) {
+  RowSieve(
+      Connection connection, RowLoader loader, RowBatches.Refusal refusal, List<Sink.Part> parts)
+      throws SQLException, IOException {
     this.connection = connection;
     this.loader = loader;
     this.refusal = refusal;
-  }
-
-  void load(List<Sink.Part> parts) throws SQLException, IOException {
+    this.parts = parts;
     var spellings = new KeySpellings(connection, loader.fit);
     spellings.learn(parts);
-    for (Sink.Part part : parts) {
-      part.readRows(spellings.before(this::noteDeletion));
-    }
+    epoch = new RespeltEpoch(parts, spellings);
+  }
+
+  void load() throws SQLException, IOException {
+    epoch.read(this::noteDeletion);
     if (replace(
             List.copyOf(outlived.values()),
             receiver -> {
@@ -77,10 +81,10 @@ final class RowSieve {
                 part.readLastRows(receiver);
               }
             })
-        || loadInOrder(parts, spellings)) {
+        || loadInOrder()) {
       return;
     }
-    loadAll(parts, spellings);
+    loadAll();
     for (int before = Integer.MAX_VALUE; !waiting.isEmpty() && waiting.size() < before; ) {
       before = waiting.size();
       // A row that clashed with a later one has waited for it.
@@ -100,10 +104,8 @@ final class RowSieve {
     loadByHalves(stillWaiting(false), false);
   }
 
-  private void loadAll(List<Sink.Part> parts, KeySpellings spellings) throws IOException {
-    for (Sink.Part part : parts) {
-      part.readRows(spellings.before(this::hold));
-    }
+  private void loadAll() throws IOException {
+    epoch.read(this::hold);
     loadHeld();
   }
 
@@ -111,14 +113,13 @@ final class RowSieve {
    * Loads all the rows as they came, with those of the outlived deletions that the table allows, or
    * none.
    */
-  private boolean loadInOrder(List<Sink.Part> parts, KeySpellings spellings)
-      throws SQLException, IOException {
+  private boolean loadInOrder() throws SQLException, IOException {
     if (outlived.isEmpty() || !loader.ownsItsRows()) {
       return false;
     }
     Sql.run(connection, "SAVEPOINT trial");
     pass = Pass.IN_ORDER;
-    loadAll(parts, spellings);
+    loadAll();
     boolean loaded = pass == Pass.IN_ORDER;
     pass = Pass.SIFTING;
     return endTrial(loaded);
@@ -139,7 +140,7 @@ final class RowSieve {
     return deletes(row) && (end == null || !end.id().equals(row.id()));
   }
 
-  private static boolean deletes(TableRow row) {
+  static boolean deletes(TableRow row) {
     return row.change() == TableRow.Change.DELETE;
   }
 
@@ -295,7 +296,9 @@ final class RowSieve {
 
   private @Nullable SQLException tryToLoad(List<TableRow> rows, boolean maySpread)
       throws SQLException, IOException {
-    return rows.isEmpty() ? null : loader.tryToLoad(each(rows), maySpread);
+    return rows.isEmpty()
+        ? null
+        : loader.tryToLoadInOrder(each(epoch.afterOldSpellings(rows)), maySpread);
   }
 
   static CopyWriter.Rows each(List<TableRow> rows) {

@@ -60,6 +60,10 @@ final class TableUrl {
         });
   }
 
+  boolean hasSeveralServers() {
+    return servers.contains(",");
+  }
+
   @Nullable String option(String name) {
     return address.options().get(name);
   }

@@ -1,6 +1,7 @@
 package dev.reprise.plugins.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.RowFinder;
@@ -8,6 +9,7 @@ import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.fixtures.PostgresServer;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +77,53 @@ class PostgresFinderTest {
       try (RowFinder finder = new PostgresConnector().finder(address, schema, schema)) {
         assertThat(finder.find(List.of(7))).hasSize(1);
       }
+    }
+  }
+
+  @Test
+  void aLookupLeavesTheStandbyOnceThereIsAPrimary() throws Exception {
+    finder("7", TypeName.INT).close();
+    var schema =
+        new RowSchema(
+            List.of(new RowSchema.Field("k", RowSchema.Type.of(TypeName.INT), true)), List.of());
+    String reader =
+        "CREATE ROLE asker SUPERUSER LOGIN PASSWORD 'pw'; ALTER ROLE asker SET"
+            + " default_transaction_read_only = on";
+    server.sql(reader);
+    try (var behind = PostgresServer.start()) {
+      behind.sql("CREATE TABLE t (k int); " + reader);
+      var address =
+          new Address(
+              "127.0.0.1:%d,127.0.0.1:%d/postgres/t".formatted(behind.port(), server.port()),
+              Map.of("user", "asker", "password", "pw", "hostRecheckSeconds", "0"),
+              "p",
+              "t");
+      long began = System.nanoTime();
+      try (RowFinder finder = new PostgresConnector().finder(address, schema, schema)) {
+        assertThat(finder.find(List.of(7))).isEmpty();
+        Duration connecting = Duration.ofNanos(System.nanoTime() - began);
+        server.sql("ALTER ROLE asker RESET ALL");
+        Thread.sleep(connecting.multipliedBy(5)); // The longest that its connection is kept.
+        assertThat(finder.find(List.of(7))).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void ofSeveralServersThatRefuseALookupOneSaysWhy() throws IOException {
+    var schema =
+        new RowSchema(
+            List.of(new RowSchema.Field("k", RowSchema.Type.of(TypeName.INT), true)), List.of());
+    // The driver remembers a refusal, so it must not be the other tests' server.
+    try (var other = PostgresServer.start()) {
+      var address =
+          new Address(
+              "127.0.0.1:%d,127.0.0.1:%1$d/misspelt/t".formatted(other.port()),
+              Map.of("user", "postgres"),
+              "p",
+              "t");
+      assertThatThrownBy(() -> new PostgresConnector().finder(address, schema, schema))
+          .hasMessageContaining("misspelt");
     }
   }
 

@@ -875,6 +875,64 @@ class PostgresSinkTest {
     assertThat(server.sql("SELECT name, desk FROM t ORDER BY 1")).containsExactly("ann|1", "bob|2");
   }
 
+  @Test
+  void aKeyIsUpdatedOnlyIfItsOldSpellingIsDeleted() throws IOException {
+    server.sql(
+        """
+        CREATE EXTENSION citext; CREATE TABLE t (name citext PRIMARY KEY, desk int, gone bool); CREATE TABLE doubted (name text);
+        CREATE FUNCTION doubt() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO doubted VALUES (NEW.name); RETURN NEW; END';
+        CREATE TRIGGER doubt BEFORE UPDATE OF name ON t FOR EACH ROW EXECUTE FUNCTION doubt()
+        """);
+    var format = Format.<Login>rows().key("name").deletedIf(Login::gone);
+    publish(
+        sink("t"),
+        format,
+        Login.class,
+        List.of(new Login("Ann", 1, false), new Login("Bob", 2, false), new Login("Cy", 3, false)));
+    publish(
+        sink("t"),
+        format,
+        Login.class,
+        List.of(
+            new Login("Ann", 1, true),
+            new Login("Ann", 4, false),
+            new Login("bob", 5, false),
+            new Login("Cy", 3, true),
+            new Login("cy", 6, false)));
+    assertThat(server.sql("SELECT name, desk FROM t ORDER BY 1"))
+        .containsExactly("Ann|4", "Bob|5", "cy|6");
+    assertThat(server.sql("TABLE doubted")).containsExactly("cy");
+    try (Sink sink = sink("t")) {
+      assertThat(sink.hasOtherWriters(publisher)).isFalse();
+    }
+  }
+
+  @Test
+  void aKeyThatIsRespeltKeepsItsRowThoughAnotherIsRefused() throws IOException {
+    server.sql(
+        """
+        CREATE EXTENSION citext; CREATE TABLE t (name citext PRIMARY KEY, desk int CHECK (desk > 0), gone bool);
+        INSERT INTO t VALUES ('Ann'), ('Bob'), ('Cy')
+        """);
+    publish(
+        sink("t", "refused", "set-aside"),
+        Format.<Login>rows().key("name").deletedIf(Login::gone),
+        Login.class,
+        List.of(
+            new Login("bad", 0, false),
+            new Login("ann", 1, false),
+            new Login("Bob", 2, true),
+            new Login("cy", 3, false),
+            new Login("cy", 3, true),
+            new Login("Cy", 3, true),
+            new Login("Ann", 9, false),
+            new Login("Ann", 9, true),
+            new Login("bob", 2, false)),
+        i -> "users." + i / 5 + ".a1.e1.r0." + i);
+    assertThat(server.sql("SELECT name, desk FROM t ORDER BY 1")).containsExactly("ann|1", "bob|2");
+    assertThat(server.sql("SELECT count(*) FROM reprise_refused")).containsExactly("1");
+  }
+
   record Whole(BigInteger price) {}
 
   record Offer(BigDecimal price, List<@Nullable String> tags) {}
