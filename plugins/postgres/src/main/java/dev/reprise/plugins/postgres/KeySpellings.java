@@ -69,6 +69,9 @@ final class KeySpellings {
               .formatted(column.quoted(), hasSeveralTexts(column) ? "" : "::text"));
       if (column.typeName().equals("numeric")) {
         parts.add(column.quoted() + " < 0"); // Its own hash leaves the sign out.
+      } else if (column.typeName().equals("jsonb")) {
+        // So does this one, and brackets too. Equal values differ only as 1 and 1.0 do.
+        parts.add("translate(%s::text, '0.', '')".formatted(column.quoted()));
       }
     }
     Map<@Nullable String, Long> found = new HashMap<>();

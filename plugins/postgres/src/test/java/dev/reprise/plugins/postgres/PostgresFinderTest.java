@@ -118,7 +118,7 @@ class PostgresFinderTest {
     try (var other = PostgresServer.start()) {
       var address =
           new Address(
-              "127.0.0.1:%d,127.0.0.1:%1$d/misspelt/t".formatted(other.port()),
+              "localhost:%d,127.0.0.1:%1$d/misspelt/t".formatted(other.port()),
               Map.of("user", "postgres"),
               "p",
               "t");

@@ -1,5 +1,6 @@
 package dev.reprise.plugins.postgres;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -931,6 +932,24 @@ class PostgresSinkTest {
         i -> "users." + i / 5 + ".a1.e1.r0." + i);
     assertThat(server.sql("SELECT name, desk FROM t ORDER BY 1")).containsExactly("ann|1", "bob|2");
     assertThat(server.sql("SELECT count(*) FROM reprise_refused")).containsExactly("1");
+  }
+
+  @Test
+  void jsonKeysHashAlikeOnlyIfTheyAreOneRow() throws IOException {
+    server.sql("CREATE TABLE t (k jsonb PRIMARY KEY)");
+    var schema =
+        new RowSchema(
+            List.of(new RowSchema.Field("k", RowSchema.Type.of(RowSchema.TypeName.STRING), false)),
+            List.of("k"));
+    List<TableRow> keys = new ArrayList<>();
+    for (String key : List.of("1.0", "1", "-1", "[1]", "10", "0.1")) {
+      keys.add(new TableRow(TableRow.Change.DELETE, "", key, List.of(key)));
+    }
+    try (Sink sink = sink("t")) {
+      var hashes = requireNonNull(sink.keyHashes(schema, keys));
+      assertThat(hashes.get(0)).isEqualTo(hashes.get(1));
+      assertThat(hashes.subList(1, keys.size())).doesNotHaveDuplicates();
+    }
   }
 
   record Whole(BigInteger price) {}
