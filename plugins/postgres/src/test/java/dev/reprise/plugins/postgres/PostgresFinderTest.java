@@ -89,7 +89,7 @@ class PostgresFinderTest {
     String reader =
         "CREATE ROLE asker SUPERUSER LOGIN PASSWORD 'pw'; ALTER ROLE asker SET"
             + " default_transaction_read_only = on";
-    server.sql(reader);
+    server.sql("DROP ROLE IF EXISTS asker; " + reader);
     try (var behind = PostgresServer.start()) {
       behind.sql("CREATE TABLE t (k int); " + reader);
       var address =
