@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ public final class Unruly implements PipelineDefinition, Connector {
   public static final int CALLS = 300;
 
   private static final List<long[]> HOARD = new ArrayList<>();
+  private static final AtomicBoolean HEAP_ASKED = new AtomicBoolean();
 
   record Word(String word) {}
 
@@ -107,7 +109,9 @@ public final class Unruly implements PipelineDefinition, Connector {
       case "wordy" -> throw new IllegalStateException("wordy " + "x".repeat(21 << 20));
       case "thread" -> {
         if (n == 1) {
-          Thread.ofPlatform().daemon().start(() -> HOARD.add(new long[1 << 30]));
+          // The longer array fails with no collection. One for each key would pause the node.
+          int length = HEAP_ASKED.getAndSet(true) ? Integer.MAX_VALUE : 1 << 30;
+          Thread.ofPlatform().daemon().start(() -> HOARD.add(new long[length]));
         }
       }
       case "notice" -> notice();
