@@ -10,6 +10,6 @@
 
 **Test.** `StepBackPlacesTest.aPlaceIsAheadByTheRecordsOfFilesThatHaveLeftTheirFolderToo`, written first and seen to fail.
 
-**What failed on the way.** The list of files to read again can't serve, since only the restored epoch has it. An ended relative's place is still compared by positions alone, since a fork's count starts without the files that had left.
+**What failed on the way.** The list of files to read again can't serve, since only the restored epoch has it. At first an ended relative's place was still compared by positions alone. The next tester doubled it, so that count is compared too (`soIsThePlaceOfARelative`, seen to fail).
 
-**Cost.** Files that left before the epoch of the step back count too. So a return to the old place can need `--republish` for a while after the pipeline has caught up.
+**Cost.** Files that left before the epoch of the step back count too. So a return to the old place can need `--republish` for a while after the pipeline has caught up. So can a fork's move to its parent's place, since its count starts without the files that had left.

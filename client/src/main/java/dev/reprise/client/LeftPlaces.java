@@ -43,7 +43,7 @@ record LeftPlaces(List<String> urls, @Nullable List<Reached> reached) {
   }
 
   /** How many records have been read, by input and partition. */
-  static Map<List<String>, Long> lines(Plan plan, List<TaskSnapshot> snapshots) {
+  private static Map<List<String>, Long> lines(Plan plan, List<TaskSnapshot> snapshots) {
     Map<List<String>, Long> lines = new HashMap<>();
     for (TaskSnapshot task : snapshots) {
       for (Position at : task.positions()) {

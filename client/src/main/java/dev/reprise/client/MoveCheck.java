@@ -30,8 +30,7 @@ record MoveCheck(
         new ArrayList<>(List.of(LeftPlaces.aheadOf(reached, store, history)));
     for (OutputPlaces relative : OutputPlaces.ofRelatives(store, inputs, history)) {
       History its = relative.history();
-      if (!its.ended()
-          || !covers(reached, LeftPlaces.lines(its.committed().plan(), its.snapshots()))) {
+      if (!its.ended() || !covers(reached, LeftPlaces.progress(its))) {
         ahead.add(relative);
       }
       ahead.add(LeftPlaces.aheadOf(reached, store, its));

@@ -146,4 +146,20 @@ class StepBackPlacesTest {
     awaitPublished(1);
     client.upgrade("p", back);
   }
+
+  @Test
+  void soIsThePlaceOfARelative() throws Exception {
+    Path archived = Files.move(dir.resolve("in/a.jsonl"), dir.resolve("archived"));
+    eventually("the file to be missed", () -> history().departedRecords() == 1);
+    client.cancel("p");
+    client.fork("p", "q", toNewPlace(1, false));
+    Upgrade over = Upgrade.of(null, Map.of(), Map.of("out", dir + "/old"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.upgrade("q", over))
+        .withMessageContaining("what p writes there");
+    Files.move(archived, dir.resolve("in/a.jsonl"));
+    eventually("the fork to catch up", () -> new Manifest(store, "q").read().sourceRecords() == 1);
+    client.upgrade("q", over);
+  }
 }
