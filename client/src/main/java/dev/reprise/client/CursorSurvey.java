@@ -16,11 +16,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a node check that an input can go on from some cursors, and with {@code whole} that it skips
+ * Has a node check that an input can go on from some cursors, and given its {@code planned} partitions, that it skips
  * nothing.
  */
 public record CursorSurvey(
-    String pipeline, String input, String url, Map<String, Source.Cursor> cursors, boolean whole) {
+    String pipeline, String input, String url, Map<String, Source.Cursor> cursors, @Nullable List<Source.Partition> planned) {
   /** No other kind of query starts with it. */
   private static final byte MARK = '^';
 
@@ -50,13 +50,13 @@ public record CursorSurvey(
         : null;
   }
 
-  /** A server that is away is no reason to refuse, since the input waits for it. */
+  /** An input waits for a server that is away, but nothing then shows that it has lost no record. */
   public Answer answer() {
     try {
-      new Connectors(pipeline).checkCursors(input, url, cursors, whole);
+      new Connectors(pipeline).checkCursors(input, url, cursors, planned);
       return new Answer(null);
-    } catch (IOException _) {
-      return new Answer(null);
+    } catch (IOException e) {
+      return new Answer(planned == null ? null : Objects.requireNonNullElse(e.getMessage(), e.toString()));
     } catch (IllegalArgumentException e) {
       return new Answer(e.getMessage());
     }

@@ -6,12 +6,14 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.ReadSince;
-import dev.reprise.connect.source.FileRange;
+import dev.reprise.connect.source.OverwrittenFiles;
 import dev.reprise.connect.source.ReadByAnother;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +37,13 @@ import org.jspecify.annotations.Nullable;
 final class RereadCheck {
   private RereadCheck() {}
 
-  /** Says what {@code next} could not read if it went on after the epoch, or returns null. */
+  /**
+   * Says what {@code next} could not read if it went on after the epoch, or returns null.
+   *
+   * @param places the URLs of the outputs whose rows would be taken back
+   */
   static @Nullable String loss(
-      ClusterClient client, Store store, History history, long epoch, Submission next)
+      ClusterClient client, Store store, History history, long epoch, Submission next, List<String> places)
       throws IOException {
     StartingPoint start = StartingPoint.of(store, history, epoch + 1);
     try {
@@ -54,7 +61,7 @@ final class RereadCheck {
         List<Plan.Partition> planned = reader.plan().operator(name).partitions();
         planned.forEach(it -> cursors.putIfAbsent(it.name(), SourceIntake.forSource(it).start()));
         if (!Connectors.isFolder(url)) {
-          new CursorSurvey(next.name(), name, url, cursors, true).check(client);
+          new CursorSurvey(next.name(), name, url, cursors, forSource(planned)).check(client);
         } else if (!FolderUrl.parse(url).follow()) {
           Set<String> givenUp = FolderUrl.lost(url);
           checkFiles(
@@ -72,7 +79,8 @@ final class RereadCheck {
       return refusal.getMessage();
     }
     // A restore has its own check of followed files.
-    return epoch == history.lastEpoch() ? null : lostFiles(store, history, start, next.inputs());
+    String own = epoch == history.lastEpoch() ? null : lostFiles(store, history, start, next.inputs());
+    return own != null ? own : lostByRelatives(store, history, start, next.inputs(), places);
   }
 
   /** An input may have been added since the start. */
@@ -92,7 +100,7 @@ final class RereadCheck {
         .orElse(null);
   }
 
-  /** Throws if a bounded folder lacks any of these. The files of ranges can only be counted. */
+  /** Throws if a bounded folder no longer has what was planned of any of these. */
   private static void checkFiles(
       ClusterClient client, Submission next, String input, List<Plan.Partition> needed)
       throws IOException {
@@ -104,23 +112,26 @@ final class RereadCheck {
         EndpointSurvey.ofInput(next.name(), next.code(), input, url, false)
             .ask(client)
             .partitions();
-    if (Stream.concat(needed.stream(), found.stream()).noneMatch(FileRange::isRange)) {
-      Set<String> gone = new TreeSet<>(needed.stream().map(Plan.Partition::name).toList());
-      found.forEach(it -> gone.remove(it.name()));
+    Set<Plan.Partition> unchanged = Set.copyOf(found);
+    var doubted = needed.stream().filter(it -> !unchanged.contains(it)).toList();
+    if (doubted.isEmpty()) {
+      return;
+    }
+    try (Store folder = Stores.open(FolderUrl.parse(url).folder())) {
+      Set<String> gone = OverwrittenFiles.among(forSource(doubted), folder, FolderUrl.files(url));
+      gone.removeAll(FolderUrl.lost(url));
       if (!gone.isEmpty()) {
         throw new IllegalArgumentException(lacks(input, gone));
       }
-    } else if (filesIn(found) < filesIn(needed)) {
-      throw new IllegalArgumentException("input '%s' has fewer files than it had".formatted(input));
     }
   }
 
-  private static long filesIn(List<Plan.Partition> partitions) {
-    return partitions.stream().mapToLong(it -> FileRange.isRange(it) ? it.length() : 1).sum();
+  private static List<Source.Partition> forSource(List<Plan.Partition> partitions) {
+    return partitions.stream().map(SourceIntake::forSource).toList();
   }
 
   private static String lacks(String input, Set<String> files) {
-    return "input '%s' lacks %s, which you can put back or name in lost="
+    return "input '%s' lacks what it had in %s, which you can put back or name in lost="
         .formatted(input, files.stream().limit(20).toList());
   }
 
@@ -129,14 +140,49 @@ final class RereadCheck {
       throws IOException {
     List<TaskSnapshot> owing =
         ReadSince.addTo(start.snapshots(), start.version(), inputs, start.epoch(), store, history);
-    for (var input : ReadSince.followedFiles(inputs, start.snapshots()).entrySet()) {
-      String url = requireNonNull(inputs.get(input.getKey()));
-      List<FileRead> owed =
-          owing.stream()
-              .filter(it -> it.operator().equals(input.getKey()))
+    return missing(start, inputs, input -> owing.stream()
+              .filter(it -> it.operator().equals(input))
               .flatMap(it -> it.readAgain().stream())
               .filter(it -> it.offset() > 0)
-              .toList();
+              .toList());
+  }
+
+  /** A fork that has written those places since the start has a history of its own. */
+  private static @Nullable String lostByRelatives(
+      Store store, History history, StartingPoint start, Map<String, String> inputs, List<String> places) throws IOException {
+    Submission own = history.version().submission();
+    Epoch before = history.epoch(start.epoch() - 1).or(() -> history.epoch(start.epoch())).orElse(null);
+    long since = before == null ? 0 : before.commitMillis();
+    for (OutputPlaces relative : OutputPlaces.ofRelatives(store, inputs, history)) {
+      History other = relative.history();
+      if (Ancestry.leadsTo(relative.pipeline(), own)
+          || places.stream().noneMatch(relative::mayInclude)
+          || other.epoch(other.lastEpoch()).filter(it -> it.commitMillis() < since).isPresent()) {
+        continue;
+      }
+      Map<String, String> shared = new TreeMap<>(other.version().submission().inputs());
+      shared.entrySet().removeIf(it -> {
+        String url = inputs.get(it.getKey());
+        return url == null || !UpgradeCheck.isSameInput(it.getValue(), url);
+      });
+      Map<String, List<FileRead>> read = ReadSince.followedFiles(shared, other.snapshots());
+      for (var input : read.entrySet()) {
+        if (input.getValue().stream().anyMatch(it -> it.standsForForgotten() && it.goneMillis() > since)) {
+          return "%s has read files of input '%s' that have gone, and are not remembered".formatted(relative.pipeline(), input.getKey());
+        }
+      }
+      String loss = missing(start, shared, input -> read.getOrDefault(input, List.of()));
+      if (loss != null) {
+        return loss;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String missing(StartingPoint start, Map<String, String> inputs, Function<String, List<FileRead>> readSince) throws IOException {
+    for (var input : ReadSince.followedFiles(inputs, start.snapshots()).entrySet()) {
+      String url = requireNonNull(inputs.get(input.getKey()));
+      List<FileRead> owed = readSince.apply(input.getKey());
       try (Store folder = Stores.open(FolderUrl.parse(url).folder())) {
         Set<String> gone =
             new TreeSet<>(

@@ -60,7 +60,7 @@ final class TableRewind {
    */
   List<String> check(Submission writer, Plan plan, Predicate<String> repeats) throws IOException {
     List<String> objections = new ArrayList<>();
-    long keys = 0;
+    List<String> undone = new ArrayList<>();
     boolean unshared = choice.mode() == TableChoice.Mode.REWIND;
     for (var place : new TreeMap<>(writer.outputs()).entrySet()) {
       String output = place.getKey();
@@ -81,28 +81,37 @@ final class TableRewind {
               new RewindTerms(hasLost() ? 0 : history.lastEpoch(), unshared, "", null));
       try {
         TableCall.Answer answer = make(call);
-        keys += answer.keys();
         if (answer.keyed()) {
           checked.add(call);
+          if (answer.keys() > 0 || (repeats.test(output) && awaitsLaterRows(output))) {
+            undone.add(place.getValue());
+          }
         }
       } catch (InterruptedIOException | NotPermitted e) {
         throw e;
       } catch (IOException e) {
+        undone.add(place.getValue());
         objections.add(
             "The output '%s' can't be put back as it was after epoch %d: %s. --tables-from BACKUP takes its rows from a backup that was made by then, and --tables keep goes on with rows that may be wrong."
                 .formatted(output, epoch, e.getMessage()));
       }
     }
     String loss =
-        keys == 0 && objections.isEmpty()
+        undone.isEmpty() && objections.isEmpty()
             ? null
-            : RereadCheck.loss(client, store, history, epoch, writer);
+            : RereadCheck.loss(client, store, history, epoch, writer, undone);
     if (loss != null) {
       objections.add(
           "The rows since epoch %d would be taken back, but could not all be made again: %s. --tables keep leaves them."
               .formatted(epoch, loss));
     }
     return objections;
+  }
+
+  /** They are published before the place is put back, and so are taken back too. */
+  private boolean awaitsLaterRows(String output) {
+    long there = Math.max(epoch, history.published(output));
+    return history.epochs().stream().anyMatch(it -> it.number() > there && it.sizes().outputBytes() > 0);
   }
 
   boolean isNeeded() {

@@ -68,18 +68,18 @@ public final class Connectors {
   }
 
   /**
-   * As {@link Connector#checkCursors}, or with {@code whole} as {@link Connector#checkNoneLost}.
+   * As {@link Connector#checkCursors}, or with {@code planned} as {@link Connector#checkNoneLost}.
    */
   public void checkCursors(
-      String input, String url, Map<String, Source.Cursor> cursors, boolean whole)
+      String input, String url, Map<String, Source.Cursor> cursors, @Nullable List<Source.Partition> planned)
       throws IOException {
     Connector found = installed(url);
     if (found != null) {
       Address address = address(input, InputUrl.parse(url).url());
       new ConnectorGuard(found)
           .call(() -> {
-            if (whole) {
-              found.checkNoneLost(address, cursors);
+            if (planned != null) {
+              found.checkNoneLost(address, planned, cursors);
             } else {
               found.checkCursors(address, cursors);
             }

@@ -7,6 +7,7 @@ import dev.reprise.api.connect.InputRules;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
@@ -34,7 +35,7 @@ public final class KafkaConnector implements Connector {
   }
 
   @Override
-  public void checkNoneLost(Address input, Map<String, Source.Cursor> cursors) throws IOException {
+  public void checkNoneLost(Address input, List<Source.Partition> planned, Map<String, Source.Cursor> cursors) throws IOException {
     try (var topics = new Topics(new Settings(input, KafkaSource.OPTIONS))) {
       var places = topics.await(topics.partitions());
       var ends =

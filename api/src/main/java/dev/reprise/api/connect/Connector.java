@@ -1,6 +1,7 @@
 package dev.reprise.api.connect;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -33,9 +34,9 @@ public interface Connector {
 
   /**
    * Throws in the same way if records after these cursors have gone, even if the input would skip
-   * them. It is asked before the rows that those records gave are taken back.
+   * them. It is asked before the rows that those records gave are taken back, and an {@link IOException} refuses that too.
    */
-  default void checkNoneLost(Address input, Map<String, Source.Cursor> cursors) throws IOException {
+  default void checkNoneLost(Address input, List<Source.Partition> planned, Map<String, Source.Cursor> cursors) throws IOException {
     checkCursors(input, cursors);
   }
 

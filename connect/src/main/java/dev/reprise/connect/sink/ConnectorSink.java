@@ -195,6 +195,9 @@ public final class ConnectorSink implements PartSink {
       first.checkOwn(last.epoch(), last.committed());
     }
     refuseIfBehind(first, last == null ? 0 : last.epoch());
+    if (last == null) {
+      InheritedEpochs.refuseIfLost(here.store, submission, first.to(), sink);
+    }
     List<CommittedParts> lacking =
         epochs.stream().filter(it -> last == null || it.epoch() > last.epoch()).toList();
     if (lacking.isEmpty()) {

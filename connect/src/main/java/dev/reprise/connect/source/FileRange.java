@@ -101,7 +101,10 @@ public record FileRange(
   /** The ends of the planned files by name, or null if they are not all there. */
   @Nullable NavigableMap<String, PlannedEnd> membersIn(FolderListing listing, FolderSource source)
       throws IOException {
-    boolean givenUp = source.lost.contains(name());
+    return membersIn(listing, source.lister, source.lost.contains(name()));
+  }
+
+  @Nullable NavigableMap<String, PlannedEnd> membersIn(FolderListing listing, FolderLister lister, boolean givenUp) throws IOException {
     NavigableMap<String, Long> all = new TreeMap<>();
     NavigableMap<String, Long> old = new TreeMap<>();
     listing
@@ -117,7 +120,7 @@ public record FileRange(
       return PlannedFiles.among(
           all,
           planned,
-          name -> source.lister.changedMillis(name, Objects.requireNonNull(listing.entry(name))),
+          name -> lister.changedMillis(name, Objects.requireNonNull(listing.entry(name))),
           givenUp);
     }
     if (digest.equals(digest(all.keySet()))) {

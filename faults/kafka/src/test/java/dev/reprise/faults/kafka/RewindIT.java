@@ -13,6 +13,7 @@ import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
@@ -327,6 +329,157 @@ class RewindIT {
     assertThat(server.sql(all)).containsExactly("0", "1");
     if (!name.equals("loaded")) {
       rig.client.cancel(name);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replaced", "ranged"})
+  void noRowIsTakenBackWhoseFileWasOverwritten(String name) throws Exception {
+    var copy = new Copy(name);
+    copy.write("a", 1);
+    copy.write("b", 2);
+    String ranges = name.equals("ranged") ? "?ordered=true" : "";
+    copy.submit("", copy.table(), "--in", "f=" + copy.input + ranges);
+    rig.client.await(name);
+
+    for (int[] other : new int[][] {{}, {3}, {3, 4}}) {
+      copy.write("b", other);
+      assertThat(run("fork", name, name + "2", "--from-epoch", 1, "--republish").err())
+          .contains("could not all be made again");
+    }
+    copy.await("1", "2");
+
+    copy.write("b", 2, 3);
+    copy.write("c", 4);
+    run("fork", name, name + "2", "--from-epoch", 1, "--republish").orThrow();
+    rig.client.await(name + "2");
+    copy.await("1", "2");
+  }
+
+  @Test
+  void noRowOfAnEarlierForkIsTakenBackWhoseFileHasGone() throws Exception {
+    var copy = new Copy("parent");
+    copy.write("a", 1);
+    copy.submit(Copy.FOLLOWED, copy.table());
+    copy.await("1");
+    run("cancel", "parent").orThrow();
+    run("fork", "parent", "elder").orThrow();
+    Path read = copy.write("b", 2);
+    copy.await("1", "2");
+    run("cancel", "elder").orThrow();
+    Files.delete(read);
+    Files.delete(copy.input.resolve("a.json"));
+
+    assertThat(run("fork", "parent", "younger", "--republish", "--tables", "rewind").err())
+        .contains("could not all be made again", "[b.json]");
+    copy.await("1", "2");
+
+    copy.write("b", 2, 3);
+    run("fork", "parent", "younger", "--republish", "--tables", "rewind").orThrow();
+    copy.await("1", "2", "3");
+    rig.client.cancel("younger");
+  }
+
+  @Test
+  void noRowIsTakenBackThatAwaitsPublishingAndWhoseFileHasGone() throws Exception {
+    var copy = new Copy("unrolled");
+    copy.write("a", 1);
+    copy.submit(
+        Copy.FOLLOWED,
+        """
+        'connector' = 'iceberg', 'uri' = 'jdbc:postgresql://127.0.0.1:%d/postgres', 'warehouse' = '%s',
+        'jdbc.user' = 'postgres', 'catalog-database' = 'unrolled', 'sink.rolling-policy.rollover-interval' = '10 min'
+        """
+            .formatted(server.port(), dir.resolve("unrolled-lake")));
+    Rig.eventually(() -> copy.filesRead() == 1);
+    long epoch = rig.client.stop("unrolled").epoch() + 1;
+    rig.client.resume("unrolled");
+    Path read = copy.write("b", 2);
+    Rig.eventually(() -> copy.filesRead() == 2);
+    Files.delete(read);
+
+    assertThat(run("upgrade", "unrolled", "--from-epoch", epoch, "--republish").err())
+        .contains("could not all be made again");
+    rig.client.cancel("unrolled");
+  }
+
+  @Test
+  void aForkStopsAtATableThatHasLostItsParentsLastEpoch() throws Exception {
+    var copy = new Copy("behind");
+    copy.write("a", 1);
+    copy.submit(Copy.FOLLOWED, copy.table());
+    copy.await("1");
+    copy.write("b", 2);
+    copy.await("1", "2");
+    rig.client.stop("behind");
+    run("cancel", "behind").orThrow();
+    server.sql("DELETE FROM behind WHERE n = 2");
+    server.sql("UPDATE reprise_epochs SET epoch = epoch - 1 WHERE publisher LIKE 'behind-%'");
+
+    run("fork", "behind", "wary").orThrow();
+    copy.write("c", 3);
+    Rig.eventually(() ->
+        server.sql("TABLE behind").size() > 1
+            || String.valueOf(rig.client.status("wary").problem()).contains("lost-until=1"));
+    assertThat(server.sql("TABLE behind")).containsExactly("1");
+
+    String url = rig.client.running("wary").outputs().get("o");
+    run("upgrade", "wary", "--out", "o=" + url + "&lost-until=1", "--redirect", "o").orThrow();
+    copy.await("1", "3");
+    rig.client.cancel("wary");
+  }
+
+  /** A pipeline that copies the numbers in a folder to a table. */
+  private static final class Copy {
+    static final String FOLLOWED = ", 'source.monitor-interval' = '1s'";
+
+    final String name;
+    final Path input;
+
+    Copy(String name) throws IOException {
+      this.name = name;
+      input = Files.createDirectory(dir.resolve(name + "-in"));
+    }
+
+    Path write(String file, int... numbers) throws IOException {
+      var lines = IntStream.of(numbers).mapToObj("{\"n\":%d}"::formatted).toList();
+      return Files.move(
+          Files.write(dir.resolve(name + ".next"), lines),
+          input.resolve(file + ".json"),
+          StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    String table() throws Exception {
+      server.sql("CREATE TABLE " + name + " (n int8 PRIMARY KEY)");
+      return "'connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%d/postgres', 'table-name' = '%s', 'username' = 'postgres'"
+          .formatted(server.port(), name);
+    }
+
+    void submit(String inputOptions, String outputOptions, String... more) throws Exception {
+      Path script =
+          Files.writeString(
+              dir.resolve(name + ".sql"),
+              """
+              CREATE TABLE f (n BIGINT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'json'%s);
+              CREATE TABLE o (n BIGINT PRIMARY KEY NOT ENFORCED) WITH (%s);
+              INSERT INTO o SELECT n FROM f;
+              """
+                  .formatted(input, inputOptions, outputOptions));
+      var usual = Stream.<Object>of("submit", script, "--name", name, "--epoch", "300ms", "--parallelism", 1);
+      run(Stream.concat(usual, Stream.of(more)).toArray()).orThrow();
+    }
+
+    long filesRead() throws IOException {
+      return new Manifest(rig.cluster.store(), name)
+          .read().snapshots().stream()
+              .filter(it -> it.operator().equals("f"))
+              .flatMap(it -> it.positions().stream())
+              .filter(it -> it.offset() > 0)
+              .count();
+    }
+
+    void await(String... rows) throws Exception {
+      Rig.eventually(() -> server.sql("TABLE " + name + " ORDER BY n").equals(List.of(rows)));
     }
   }
 

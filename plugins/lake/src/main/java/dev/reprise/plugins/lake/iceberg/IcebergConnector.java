@@ -5,7 +5,9 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.InputRules;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,16 @@ public final class IcebergConnector implements Connector {
   @Override
   public Source source(Address address) {
     return new SnapshotSource(new CatalogTable(address, SnapshotSource.OPTIONS));
+  }
+
+  @Override
+  public void checkNoneLost(Address input, List<Source.Partition> planned, Map<String, Source.Cursor> cursors) throws IOException {
+    var unread = planned.stream().filter(it -> !SnapshotSource.hasEnded(it, cursors.getOrDefault(it.name(), it.start()))).findAny();
+    if (unread.isPresent()) {
+      try (Source source = source(input)) {
+        var _ = source.open(unread.get(), unread.get().start()); // That lists the whole snapshot.
+      }
+    }
   }
 
   /** Cursors count the rows of one snapshot. */

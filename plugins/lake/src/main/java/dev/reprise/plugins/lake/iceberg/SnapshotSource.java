@@ -145,6 +145,11 @@ final class SnapshotSource implements Source {
     return splits;
   }
 
+  static boolean hasEnded(Partition partition, Cursor at) {
+    long splits = Math.ceilDiv(partition.end() - Integer.parseInt(partition.name()), MOST_PARTITIONS);
+    return !at.equals(partition.start()) && at.note().equals(splits + " 0");
+  }
+
   @Override
   public Reader open(Partition partition, Cursor from) throws IOException {
     if (scan == null) {

@@ -96,6 +96,33 @@ class IcebergTableTest {
   }
 
   @Test
+  void anExpiredSnapshotIsALossUnlessAllOfItWasRead() throws IOException {
+    write("", rowsOf(ID), List.of(List.of(1L), List.of(2L)));
+    List<Source.Partition> plan;
+    List<Source.Cursor> cursors = new ArrayList<>();
+    try (Source source = connectors.source("in", url)) {
+      plan = source.plan();
+      cursors.add(plan.getFirst().start());
+      Source.Reader reader = source.open(plan.getFirst(), cursors.getFirst());
+      do {
+        cursors.add(reader.cursor());
+      } while (reader.read(1, new Rows()) != Source.Status.ENDED);
+      cursors.add(reader.cursor());
+    }
+    for (Source.Cursor at : cursors) {
+      connectors.checkCursors("in", url, Map.of("0", at), plan);
+    }
+
+    table().newAppend().commit();
+    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    connectors.checkCursors("in", url, Map.of("0", cursors.removeLast()), plan);
+    for (Source.Cursor at : cursors) {
+      assertThatThrownBy(() -> connectors.checkCursors("in", url, Map.of("0", at), plan))
+          .hasMessageContaining("no longer has the snapshot");
+    }
+  }
+
+  @Test
   void anotherWriterIsRememberedAfterItsSnapshotHasExpired() throws IOException {
     var schema = new RowSchema(List.of(ID), List.of("id"));
     write("", schema, List.of(List.of(1L)));
