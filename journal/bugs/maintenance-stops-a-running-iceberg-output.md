@@ -6,4 +6,6 @@
 
 **Cause,** as the tester read it. `EpochNote.readAndKeep` runs only once a roll. The stop came with 15f33b3fc, a fix of this round.
 
-**Still open.** It was found minutes before the last landing. Neither a fix nor undoing that commit was tried. It has no case in `faults/known`, and the manual now says when it happens.
+**Still open.** It was found minutes before the last landing. Neither a fix nor undoing that commit was tried. Undoing it would let a rollback lose rows in silence, which is worse than a stop.
+
+**Test.** `IcebergTableTest.anEpochShouldBeKnownAfterMaintenanceThatLeavesNoTraceOfIt`, whose inner assertion is expected to fail.

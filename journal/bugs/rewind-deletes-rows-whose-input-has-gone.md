@@ -10,6 +10,6 @@
 
 **Test.** `RewindIT.noRowIsTakenBackWhoseInputHasGone`. Only the tester's script shows the new table. The test was written with the fix, and not run without it. The original script showed the failure.
 
-**What is left.** A bounded folder's files are compared by name, or by number if they are planned in ranges, and not by content. An Iceberg input is not checked, nor is a server that does not answer.
+**What was left** is in [a later entry](rewind-misses-four-kinds-of-lost-input.md).
 
 **Cost.** One more listing for each bounded folder.

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -119,6 +120,28 @@ class IcebergTableTest {
     for (Source.Cursor at : cursors) {
       assertThatThrownBy(() -> connectors.checkCursors("in", url, Map.of("0", at), plan))
           .hasMessageContaining("no longer has the snapshot");
+    }
+  }
+
+  /** A known issue: the inner assertion is what should hold, and is expected to fail. */
+  @Test
+  void anEpochShouldBeKnownAfterMaintenanceThatLeavesNoTraceOfIt() throws IOException {
+    write("&table.write.metadata.previous-versions-max=1", rowsOf(ID), List.of(List.of(1L)));
+    Table table = table();
+    try (var files = table.newScan().planFiles()) {
+      var file = files.iterator().next().file();
+      var compacted = DataFiles.builder(table.spec()).copy(file).withPath(file.location() + ".parquet").build();
+      table.newRewrite().deleteFile(file).addFile(compacted).commit();
+    }
+    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    table().newAppend().commit();
+    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    table().updateProperties().set("analysed", "1").commit();
+    table().updateProperties().set("analysed", "2").commit();
+
+    try (var sink = (BatchSink) connectors.sink("out", url)) {
+      assertThatThrownBy(() -> assertThat(sink.lastPublished("p")).isEqualTo(new PublishedEpoch(1, Instant.EPOCH)))
+          .hasMessageContaining("can't tell");
     }
   }
 
