@@ -16,11 +16,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a node check that an input can go on from some cursors, and given its {@code planned} partitions, that it skips
- * nothing.
+ * Has a node check that an input can go on from some cursors, and given its {@code planned}
+ * partitions, that it skips nothing.
  */
 public record CursorSurvey(
-    String pipeline, String input, String url, Map<String, Source.Cursor> cursors, @Nullable List<Source.Partition> planned) {
+    String pipeline,
+    String input,
+    String url,
+    Map<String, Source.Cursor> cursors,
+    @Nullable List<Source.Partition> planned) {
   /** No other kind of query starts with it. */
   private static final byte MARK = '^';
 
@@ -50,13 +54,16 @@ public record CursorSurvey(
         : null;
   }
 
-  /** An input waits for a server that is away, but nothing then shows that it has lost no record. */
+  /**
+   * An input waits for a server that is away, but nothing then shows that it has lost no record.
+   */
   public Answer answer() {
     try {
       new Connectors(pipeline).checkCursors(input, url, cursors, planned);
       return new Answer(null);
     } catch (IOException e) {
-      return new Answer(planned == null ? null : Objects.requireNonNullElse(e.getMessage(), e.toString()));
+      return new Answer(
+          planned == null ? null : Objects.requireNonNullElse(e.getMessage(), e.toString()));
     } catch (IllegalArgumentException e) {
       return new Answer(e.getMessage());
     }

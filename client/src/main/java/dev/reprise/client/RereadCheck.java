@@ -43,7 +43,12 @@ final class RereadCheck {
    * @param places the URLs of the outputs whose rows would be taken back
    */
   static @Nullable String loss(
-      ClusterClient client, Store store, History history, long epoch, Submission next, List<String> places)
+      ClusterClient client,
+      Store store,
+      History history,
+      long epoch,
+      Submission next,
+      List<String> places)
       throws IOException {
     StartingPoint start = StartingPoint.of(store, history, epoch + 1);
     try {
@@ -79,7 +84,8 @@ final class RereadCheck {
       return refusal.getMessage();
     }
     // A restore has its own check of followed files.
-    String own = epoch == history.lastEpoch() ? null : lostFiles(store, history, start, next.inputs());
+    String own =
+        epoch == history.lastEpoch() ? null : lostFiles(store, history, start, next.inputs());
     return own != null ? own : lostByRelatives(store, history, start, next.inputs(), places);
   }
 
@@ -140,18 +146,28 @@ final class RereadCheck {
       throws IOException {
     List<TaskSnapshot> owing =
         ReadSince.addTo(start.snapshots(), start.version(), inputs, start.epoch(), store, history);
-    return missing(start, inputs, input -> owing.stream()
-              .filter(it -> it.operator().equals(input))
-              .flatMap(it -> it.readAgain().stream())
-              .filter(it -> it.offset() > 0)
-              .toList());
+    return missing(
+        start,
+        inputs,
+        input ->
+            owing.stream()
+                .filter(it -> it.operator().equals(input))
+                .flatMap(it -> it.readAgain().stream())
+                .filter(it -> it.offset() > 0)
+                .toList());
   }
 
   /** A fork that has written those places since the start has a history of its own. */
   private static @Nullable String lostByRelatives(
-      Store store, History history, StartingPoint start, Map<String, String> inputs, List<String> places) throws IOException {
+      Store store,
+      History history,
+      StartingPoint start,
+      Map<String, String> inputs,
+      List<String> places)
+      throws IOException {
     Submission own = history.version().submission();
-    Epoch before = history.epoch(start.epoch() - 1).or(() -> history.epoch(start.epoch())).orElse(null);
+    Epoch before =
+        history.epoch(start.epoch() - 1).or(() -> history.epoch(start.epoch())).orElse(null);
     long since = before == null ? 0 : before.commitMillis();
     for (OutputPlaces relative : OutputPlaces.ofRelatives(store, inputs, history)) {
       History other = relative.history();
@@ -161,14 +177,18 @@ final class RereadCheck {
         continue;
       }
       Map<String, String> shared = new TreeMap<>(other.version().submission().inputs());
-      shared.entrySet().removeIf(it -> {
-        String url = inputs.get(it.getKey());
-        return url == null || !UpgradeCheck.isSameInput(it.getValue(), url);
-      });
+      shared
+          .entrySet()
+          .removeIf(it -> {
+            String url = inputs.get(it.getKey());
+            return url == null || !UpgradeCheck.isSameInput(it.getValue(), url);
+          });
       Map<String, List<FileRead>> read = ReadSince.followedFiles(shared, other.snapshots());
       for (var input : read.entrySet()) {
-        if (input.getValue().stream().anyMatch(it -> it.standsForForgotten() && it.goneMillis() > since)) {
-          return "%s has read files of input '%s' that have gone, and are not remembered".formatted(relative.pipeline(), input.getKey());
+        if (input.getValue().stream()
+            .anyMatch(it -> it.standsForForgotten() && it.goneMillis() > since)) {
+          return "%s has read files of input '%s' that have gone, and are not remembered"
+              .formatted(relative.pipeline(), input.getKey());
         }
       }
       String loss = missing(start, shared, input -> read.getOrDefault(input, List.of()));
@@ -179,7 +199,9 @@ final class RereadCheck {
     return null;
   }
 
-  private static @Nullable String missing(StartingPoint start, Map<String, String> inputs, Function<String, List<FileRead>> readSince) throws IOException {
+  private static @Nullable String missing(
+      StartingPoint start, Map<String, String> inputs, Function<String, List<FileRead>> readSince)
+      throws IOException {
     for (var input : ReadSince.followedFiles(inputs, start.snapshots()).entrySet()) {
       String url = requireNonNull(inputs.get(input.getKey()));
       List<FileRead> owed = readSince.apply(input.getKey());

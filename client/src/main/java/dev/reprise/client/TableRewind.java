@@ -111,7 +111,8 @@ final class TableRewind {
   /** They are published before the place is put back, and so are taken back too. */
   private boolean awaitsLaterRows(String output) {
     long there = Math.max(epoch, history.published(output));
-    return history.epochs().stream().anyMatch(it -> it.number() > there && it.sizes().outputBytes() > 0);
+    return history.epochs().stream()
+        .anyMatch(it -> it.number() > there && it.sizes().outputBytes() > 0);
   }
 
   boolean isNeeded() {

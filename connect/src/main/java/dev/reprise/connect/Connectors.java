@@ -71,7 +71,10 @@ public final class Connectors {
    * As {@link Connector#checkCursors}, or with {@code planned} as {@link Connector#checkNoneLost}.
    */
   public void checkCursors(
-      String input, String url, Map<String, Source.Cursor> cursors, @Nullable List<Source.Partition> planned)
+      String input,
+      String url,
+      Map<String, Source.Cursor> cursors,
+      @Nullable List<Source.Partition> planned)
       throws IOException {
     Connector found = installed(url);
     if (found != null) {

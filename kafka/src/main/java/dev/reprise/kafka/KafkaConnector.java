@@ -35,7 +35,9 @@ public final class KafkaConnector implements Connector {
   }
 
   @Override
-  public void checkNoneLost(Address input, List<Source.Partition> planned, Map<String, Source.Cursor> cursors) throws IOException {
+  public void checkNoneLost(
+      Address input, List<Source.Partition> planned, Map<String, Source.Cursor> cursors)
+      throws IOException {
     try (var topics = new Topics(new Settings(input, KafkaSource.OPTIONS))) {
       var places = topics.await(topics.partitions());
       var ends =

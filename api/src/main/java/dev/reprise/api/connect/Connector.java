@@ -34,9 +34,12 @@ public interface Connector {
 
   /**
    * Throws in the same way if records after these cursors have gone, even if the input would skip
-   * them. It is asked before the rows that those records gave are taken back, and an {@link IOException} refuses that too.
+   * them. It is asked before the rows that those records gave are taken back, and an {@link
+   * IOException} refuses that too.
    */
-  default void checkNoneLost(Address input, List<Source.Partition> planned, Map<String, Source.Cursor> cursors) throws IOException {
+  default void checkNoneLost(
+      Address input, List<Source.Partition> planned, Map<String, Source.Cursor> cursors)
+      throws IOException {
     checkCursors(input, cursors);
   }
 

@@ -19,9 +19,11 @@ final class InheritedEpochs {
 
   /**
    * A place that has none of an ancestor's epochs is taken for a new one. The fork's epoch 1 stands
-   * for them all in {@code lost-until}, as their own numbers would excuse the loss of its later ones.
+   * for them all in {@code lost-until}, as their own numbers would excuse the loss of its later
+   * ones.
    */
-  static void refuseIfLost(Store store, Submission fork, Destination to, BatchSink sink) throws IOException {
+  static void refuseIfLost(Store store, Submission fork, Destination to, BatchSink sink)
+      throws IOException {
     Ancestry ancestry = fork.ancestry();
     OutputUrl url = OutputUrl.parse(to.url());
     if (ancestry == null || url.makesFiles() || url.lostUntil() > 0) {
@@ -31,7 +33,8 @@ final class InheritedEpochs {
       History history = new Manifest(store, name).read();
       Deliveries.Delivery given = history.deliveries().of(to.output());
       String was = given.url();
-      if (was == null || !Ancestry.familyOf(store, history.version().submission()).equals(ancestry.family())) {
+      if (was == null
+          || !Ancestry.familyOf(store, history.version().submission()).equals(ancestry.family())) {
         continue;
       }
       BatchSink.PublishedEpoch has =

@@ -104,7 +104,8 @@ public record FileRange(
     return membersIn(listing, source.lister, source.lost.contains(name()));
   }
 
-  @Nullable NavigableMap<String, PlannedEnd> membersIn(FolderListing listing, FolderLister lister, boolean givenUp) throws IOException {
+  @Nullable NavigableMap<String, PlannedEnd> membersIn(
+      FolderListing listing, FolderLister lister, boolean givenUp) throws IOException {
     NavigableMap<String, Long> all = new TreeMap<>();
     NavigableMap<String, Long> old = new TreeMap<>();
     listing

@@ -21,14 +21,18 @@ public final class OverwrittenFiles {
    * The planned files that have gone, or no longer have their {@link PlannedEnd}. A range is named
    * if its files can't be found. An append changes neither.
    */
-  public static Set<String> among(List<Source.Partition> planned, Store folder, Predicate<String> isInput) throws IOException {
+  public static Set<String> among(
+      List<Source.Partition> planned, Store folder, Predicate<String> isInput) throws IOException {
     var lister = new FolderLister(folder, isInput);
     FolderListing listing = lister.list(false, Set.of());
     Set<String> changed = new TreeSet<>();
     Map<String, PlannedEnd> ends = new TreeMap<>();
     for (Source.Partition partition : planned) {
       FileRange range = FileRange.of(partition);
-      Map<String, PlannedEnd> files = range == null ? Map.of(partition.name(), PlannedEnd.of(partition)) : range.membersIn(listing, lister, false);
+      Map<String, PlannedEnd> files =
+          range == null
+              ? Map.of(partition.name(), PlannedEnd.of(partition))
+              : range.membersIn(listing, lister, false);
       if (files == null || !listing.inputs.keySet().containsAll(files.keySet())) {
         changed.add(partition.name());
       } else {

@@ -465,7 +465,9 @@ class RewindIT {
               INSERT INTO o SELECT n FROM f;
               """
                   .formatted(input, inputOptions, outputOptions));
-      var usual = Stream.<Object>of("submit", script, "--name", name, "--epoch", "300ms", "--parallelism", 1);
+      var usual =
+          Stream.<Object>of(
+              "submit", script, "--name", name, "--epoch", "300ms", "--parallelism", 1);
       run(Stream.concat(usual, Stream.of(more)).toArray()).orThrow();
     }
 

@@ -24,8 +24,13 @@ public final class IcebergConnector implements Connector {
   }
 
   @Override
-  public void checkNoneLost(Address input, List<Source.Partition> planned, Map<String, Source.Cursor> cursors) throws IOException {
-    var unread = planned.stream().filter(it -> !SnapshotSource.hasEnded(it, cursors.getOrDefault(it.name(), it.start()))).findAny();
+  public void checkNoneLost(
+      Address input, List<Source.Partition> planned, Map<String, Source.Cursor> cursors)
+      throws IOException {
+    var unread =
+        planned.stream()
+            .filter(it -> !SnapshotSource.hasEnded(it, cursors.getOrDefault(it.name(), it.start())))
+            .findAny();
     if (unread.isPresent()) {
       try (Source source = source(input)) {
         var _ = source.open(unread.get(), unread.get().start()); // That lists the whole snapshot.

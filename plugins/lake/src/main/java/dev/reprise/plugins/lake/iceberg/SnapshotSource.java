@@ -146,7 +146,8 @@ final class SnapshotSource implements Source {
   }
 
   static boolean hasEnded(Partition partition, Cursor at) {
-    long splits = Math.ceilDiv(partition.end() - Integer.parseInt(partition.name()), MOST_PARTITIONS);
+    long splits =
+        Math.ceilDiv(partition.end() - Integer.parseInt(partition.name()), MOST_PARTITIONS);
     return !at.equals(partition.start()) && at.note().equals(splits + " 0");
   }
 

@@ -130,7 +130,8 @@ class IcebergTableTest {
     Table table = table();
     try (var files = table.newScan().planFiles()) {
       var file = files.iterator().next().file();
-      var compacted = DataFiles.builder(table.spec()).copy(file).withPath(file.location() + ".parquet").build();
+      var compacted =
+          DataFiles.builder(table.spec()).copy(file).withPath(file.location() + ".parquet").build();
       table.newRewrite().deleteFile(file).addFile(compacted).commit();
     }
     table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
@@ -140,7 +141,8 @@ class IcebergTableTest {
     table().updateProperties().set("analysed", "2").commit();
 
     try (var sink = (BatchSink) connectors.sink("out", url)) {
-      assertThatThrownBy(() -> assertThat(sink.lastPublished("p")).isEqualTo(new PublishedEpoch(1, Instant.EPOCH)))
+      assertThatThrownBy(() ->
+              assertThat(sink.lastPublished("p")).isEqualTo(new PublishedEpoch(1, Instant.EPOCH)))
           .hasMessageContaining("can't tell");
     }
   }
