@@ -2,14 +2,14 @@
 
 **Found by** a tester of the fourth landing, a model.
 
-**How it showed.** A followed file was read, archived, and put back for a step back into a new folder. An upgrade back to the old folder then passed without `--republish`, and doubled its records.
+**How it showed.** A followed file was read, archived, and put back for a step back into a new folder. An upgrade back to the old folder then passed without `--republish`, and doubled its records. Another tester did the same with a fork.
 
 **Cause.** `LeftPlaces` counted only the positions in snapshots, which lose a file once it has left its folder.
 
-**Fix.** Its note also has the pipeline's whole count of records, which includes such files.
+**Fix.** The epoch that a pipeline went back to lists the files that it must read again. Until its count of records covers those, it is behind every place that it or a relative has used.
 
-**Test.** `StepBackPlacesTest.aPlaceIsAheadByTheRecordsOfFilesThatHaveLeftTheirFolderToo`, written first and seen to fail.
+**Test.** Three cases of `StepBackPlacesTest`, each written first and seen to fail.
 
-**What failed on the way.** The list of files to read again can't serve, since only the restored epoch has it. At first an ended relative's place was still compared by positions alone. The next tester doubled it, so that count is compared too (`soIsThePlaceOfARelative`, seen to fail).
+**What failed on the way.** The first fix compared the two whole counts of records. A third tester showed that it refused pipelines which had caught up, since a count starts without the files that had left.
 
-**Cost.** Files that left before the epoch of the step back count too. So a return to the old place can need `--republish` for a while after the pipeline has caught up. So can a fork's move to its parent's place, since its count starts without the files that had left.
+**Cost.** One more read of the manifest when an output moves. If that epoch has been collected while the pipeline is still behind, positions alone decide, as before.
