@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import static dev.reprise.fixtures.Await.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -125,7 +126,7 @@ class IsolationIT {
     submit("thread", 2, 100, "out");
     await("thread", status -> status.sourceRecords() > 100);
 
-    assertThat(logs()).contains("OutOfMemoryError");
+    eventually("the error", () -> logs().contains("OutOfMemoryError: Java heap space"));
     assertThat(goesOn().attempt()).as("%s", logs()).isOne();
     assertThat(client.nodes()).isEqualTo(nodes);
   }
