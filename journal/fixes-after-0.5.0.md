@@ -107,9 +107,26 @@ Other models checked the arguments about the overwritten file and the slow renam
 - A repair now withholds deletions from a table that another pipeline once wrote, even if it was emptied since.
 - `--keys`, `--tables`, `slot-at` and `token reinstate` are new, for what the system can't know.
 
-**Left to do,** beside the known issues.
+**After its last commit,** 4e11834c, `.ci/run` passed once, and CI accepted it. Another model then read the proofs. Those for a rotated log and a rollback in place hold. That for a touched file holds narrowly, as it leaves out the race with an append. That for logs on a narrowing link was refuted.
+The opening testers had stopped after 30 to 55 minutes. One failure of `FamilyPlacesTest` and two of the lake's integration tests were put down to concurrent builds, which was not confirmed.
 
-- The traced round of `faults/run`, the cost of the fixes, this release's samples, and the other final checks.
-- Of the manual's 24 contradictions, those remain in which a promise has a known issue against it, or concerns captures of 0.4.0.
-- Nodes in other processes keep production's limits in tests, and many tests still poll.
-- Leads: `restore --moved` may keep production's Kafka group. `upgrade --repair --apply` may exit with 0 though it leaves keys. A top-N may not be sent again if an output's key is an expression. Maintenance once stopped an Iceberg output. For the long chain, `RecentWork`'s memory could shrink as the link's round trip grows.
+## The fourth landing
+
+**Landed.** Of the 33 bugs that were open, these are mended: a stalled rewind of exactly-once output, the revived secret, `apply` of a lost pipeline, a repair's rounded keys, tombstones and withheld deletions, the trace of an added row, a snapshot's moved row, the subquery of two rows, a top's expiry, `ROW_NUMBER` in `HAVING`, Parquet's nested fields, and `raw`.
+Oversized Kafka records, CSV's titles, backlogs of changes, slow requests and the chain on a slow link are mended in part. Most of the testers' finds are mended too.
+
+**Testers,** all models.
+
+| Tester | Finds |
+|---|---|
+| The core and the promises, on 4e11834c | 3 of class A, each a way to double output without `--republish` |
+| SQL and connectors, on 4e11834c | 12, 9 of class A. Three were new since 0.5.0. |
+| The operator's tools, and the third landing's last mends | 19 |
+| Fixes to the core | 4 of class D, two caused by the fixes |
+| Fixes to SQL | 6, five caused by the fixes |
+| Fixes to restores and repairs | 7, 6 of class A, four caused by the fixes |
+@TESTERS@
+
+**Undone.** Holding large logs back after an abort starved a wide store. Aborting a bounded job's logs made gaps. Finding keys that a table trims deleted other writers' rows.
+
+@RUNS@
