@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Even compressed, a record is larger than its topic's max.message.bytes, and a small one follows it.
+# A record is larger than its topic's max.message.bytes, and a small one follows it.
 # Right: the large one fails before its epoch commits, so that it can be set aside, or the small one arrives. With CONTROL=1, both are small.
 source "$(dirname "$0")/../lib.sh"
 source "$HERE/common.sh"
@@ -33,7 +33,7 @@ JAVA
 build_copy; build texts Numbers s/Long/String/; up 1 --memory 128m
 within 40 grep -qx ready got || broken "no topic"
 echo '"the first"' | arrive a.jsonl
-submit texts.jar --parallelism 1 --epoch 1s --in 'in=in?follow=true' --out "out=kafka://$kafka/out?compression.type=gzip"
+submit texts.jar --parallelism 1 --epoch 1s --in 'in=in?follow=true' --out "out=kafka://$kafka/out"
 within 40 grep -q 'the first' got || broken "no output"
 size=30000; [ -z "${CONTROL:-}" ] || size=30
 printf '"%s"\n' "$(openssl rand -hex $size)" 'the last' | arrive b.jsonl

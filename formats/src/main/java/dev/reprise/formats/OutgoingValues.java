@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -34,19 +33,6 @@ public final class OutgoingValues {
   /** Returns what finishes messages for {@code receiver}, once any registry has their schema. */
   public static Sink.Receiver before(Sink.Receiver receiver, @Nullable Encoding encoding)
       throws IOException {
-    return before(
-        receiver,
-        encoding,
-        encoding instanceof Encoding.Registered it ? IDS.of(it, System.nanoTime()) : 0);
-  }
-
-  /** The same for one that only measures messages. It asks no registry. */
-  public static UnaryOperator<Sink.Receiver> unregistered(@Nullable Encoding encoding) {
-    return receiver -> before(receiver, encoding, 0);
-  }
-
-  private static Sink.Receiver before(
-      Sink.Receiver receiver, @Nullable Encoding encoding, int schemaId) {
     return switch (encoding) {
       case Encoding.Avro avro ->
           finishing(avro.schema(), new byte[0], writer(avro.schema(), avro.published()), receiver);
@@ -56,12 +42,12 @@ public final class OutgoingValues {
             AvroDecoder.isBare(AvroDecoder.lenientParser().parse(published))
                 ? (in, out, _) -> out.write((byte[]) Scalars.read(Kind.BYTES, in))
                 : writer(avro.schema(), avro.published());
-        yield finishing(avro.schema(), prefix(schemaId).toArray(), writer, receiver);
+        yield finishing(avro.schema(), prefix(avro).toArray(), writer, receiver);
       }
       case Encoding.Protobuf protobuf ->
           finishing(protobuf.schema(), new byte[0], new ProtobufWriter(protobuf), receiver);
       case Encoding.RegistryProtobuf it -> {
-        ByteWriter prefix = prefix(schemaId);
+        ByteWriter prefix = prefix(it);
         List<Integer> indexes = it.indexes().equals(List.of(0)) ? List.of() : it.indexes();
         prefix.writeZigzag(indexes.size());
         indexes.forEach(prefix::writeZigzag);
@@ -95,9 +81,9 @@ public final class OutgoingValues {
     };
   }
 
-  private static ByteWriter prefix(int schemaId) {
+  private static ByteWriter prefix(Encoding.Registered encoding) throws IOException {
     var prefix = new ByteWriter();
-    prefix.write(SchemaId.prefix(schemaId));
+    prefix.write(SchemaId.prefix(IDS.of(encoding, System.nanoTime())));
     return prefix;
   }
 

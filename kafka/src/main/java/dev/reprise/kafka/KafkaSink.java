@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
-import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
@@ -35,7 +34,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /** One topic. Each share of an epoch goes through the {@link Lane} of its number. */
@@ -55,9 +53,6 @@ final class KafkaSink implements ParallelSink, ReadableSink {
 
   /** The producer's whole buffer. Left alone, it refuses 1 MiB whatever the topic takes. */
   private static final int MAX_REQUEST_BYTES = 32 << 20;
-
-  /** Room for the headers of a batch and of its one record, and for that record's id. */
-  private static final int FRAMING_BYTES = 256;
 
   private final Settings settings;
   private final String name;
@@ -87,18 +82,6 @@ final class KafkaSink implements ParallelSink, ReadableSink {
   @Override
   public void check() throws IOException {
     topics.await(topics.partitions());
-  }
-
-  /** The topic's limit holds after compression, so then only the broker can tell. */
-  @Override
-  public List<ColumnLimit> limits(@Nullable RowSchema schema) throws IOException {
-    return options.compression().type() != CompressionType.NONE
-        ? List.of()
-        : mostBytes().stream()
-            .map(it ->
-                ColumnLimit.messageBytes(
-                    it - FRAMING_BYTES, "its topic's max.message.bytes of " + it))
-            .toList();
   }
 
   private Optional<Long> mostBytes() throws IOException {

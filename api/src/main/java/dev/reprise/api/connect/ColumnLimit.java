@@ -33,23 +33,7 @@ public record ColumnLimit(
     FOLDER_NAME,
 
     /** A string has no half of a surrogate pair. It holds from feature level 6 on. */
-    UTF_8,
-
-    /**
-     * The bytes of a whole message as it is published, with 10 more for each header, are within the
-     * bounds. Its path is empty. It holds from feature level 6 on.
-     */
-    MESSAGE_BYTES
-  }
-
-  /** {@code setting} tells the user where the limit comes from. */
-  public static ColumnLimit messageBytes(long most, String setting) {
-    return new ColumnLimit(
-        List.of(),
-        Measure.MESSAGE_BYTES,
-        BigDecimal.ONE.negate(),
-        BigDecimal.valueOf(most + 1),
-        setting);
+    UTF_8
   }
 
   public static ColumnLimit notNull(List<String> path) {

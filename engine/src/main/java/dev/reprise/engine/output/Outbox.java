@@ -8,7 +8,6 @@ import dev.reprise.data.batch.RowPacker;
 import dev.reprise.data.batch.RowWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.formats.OutgoingValues;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
@@ -220,11 +219,7 @@ public final class Outbox {
     for (int route = 0; route < routes.size(); route++) {
       Plan.Port port = ports.get(routes.get(route).port());
       String stored = port.sink() ? plan.limitsOf(port.target()) : null;
-      limits[route] =
-          stored == null
-              ? null
-              : new LimitCheck(
-                  port.target(), port.rows(), OutgoingValues.unregistered(port.encoding()), stored);
+      limits[route] = stored == null ? null : new LimitCheck(port.target(), port.rows(), stored);
     }
   }
 

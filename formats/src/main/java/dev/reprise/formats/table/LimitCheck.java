@@ -7,7 +7,6 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
-import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -25,7 +24,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +52,6 @@ public final class LimitCheck {
   private final String output;
   private final List<ColumnLimit> limits;
   private final @Nullable Rows rows;
-  private final @Nullable MessageSizeCheck size;
 
   /** What is limited if the records are not rows. */
   private final List<Header> headers;
@@ -62,32 +59,17 @@ public final class LimitCheck {
   private final MessageLines.Reader line = new MessageLines.Reader();
   private final ByteReader in = new ByteReader();
 
-  /**
-   * {@code stored} came from {@link #toStore}. {@code finisher} turns staged messages into
-   * published ones.
-   */
-  public LimitCheck(
-      String output,
-      @Nullable OutputRows itsRows,
-      UnaryOperator<Sink.Receiver> finisher,
-      String stored) {
+  /** {@code stored} came from {@link #toStore}. */
+  public LimitCheck(String output, @Nullable OutputRows itsRows, String stored) {
     this.output = output;
-    List<ColumnLimit> all;
     try {
-      all = List.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class));
+      limits = List.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class));
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "the limits of the output '" + output + "' are damaged", e);
     }
-    size =
-        all.stream()
-            .filter(LimitCheck::isOfSize)
-            .findFirst()
-            .map(it -> new MessageSizeCheck(output, finisher, it))
-            .orElse(null);
-    limits = all.stream().filter(it -> !isOfSize(it)).toList();
     headers = limits.stream().map(Header::of).toList();
-    if (itsRows == null || limits.isEmpty()) {
+    if (itsRows == null) {
       rows = null;
       return;
     }
@@ -98,10 +80,6 @@ public final class LimitCheck {
     rows = new Rows(staged, LimitScreen.of(schema.columns(), limits), LimitScreen.of(key, limits));
   }
 
-  private static boolean isOfSize(ColumnLimit limit) {
-    return limit.measure() == ColumnLimit.Measure.MESSAGE_BYTES;
-  }
-
   /** A sink's limits as a plan keeps them, which is null if there are none. */
   public static @Nullable String toStore(List<ColumnLimit> limits) {
     return limits.isEmpty() ? null : new String(Json.bytes(limits), UTF_8);
@@ -109,21 +87,14 @@ public final class LimitCheck {
 
   /** Throws {@link IllegalArgumentException} unless the last of the lines, at that place, fits. */
   public void check(ByteWriter lines, int start) {
-    boolean small = size == null || size.surelyFits(lines.size() - start);
-    if (small && limits.isEmpty()) {
-      return;
-    }
     line.read(in.reset(lines.array(), start, lines.size()));
-    if (!small || !(rows == null ? hasShortHeaders() : rows.surelyFit(line))) {
+    if (!(rows == null ? hasShortHeaders() : rows.surelyFit(line))) {
       check(line.message());
     }
   }
 
   /** The same for a message that this code may not have written. */
   public void check(Message message) {
-    if (size != null) {
-      size.check(message);
-    }
     if (rows != null) {
       checkRow(rows.staged.schema(), rows.staged.read("", message));
       return;
@@ -183,11 +154,7 @@ public final class LimitCheck {
     return toStore(
         Stream.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class))
             .filter(it ->
-                switch (it.measure()) {
-                  case UTF_8 -> Rule.WHOLE_CHARACTERS.isIn(level);
-                  case MESSAGE_BYTES -> level >= MessageSizeCheck.FIRST_LEVEL;
-                  default -> true;
-                })
+                it.measure() != ColumnLimit.Measure.UTF_8 || Rule.WHOLE_CHARACTERS.isIn(level))
             .toList());
   }
 
@@ -202,7 +169,6 @@ public final class LimitCheck {
   private static boolean fits(ColumnLimit limit, @Nullable Object value) {
     return switch (limit.measure()) {
       case NOT_NULL -> value != null;
-      case MESSAGE_BYTES -> true;
       case UTF_8 ->
           !(value instanceof String text) || text.codePoints().noneMatch(Utf8::isSurrogate);
       case FOLDER_NAME -> PartitionPath.canName(limit.path().getFirst(), value);
