@@ -10,6 +10,6 @@
 
 **Test.** `StateTtlTest.aDistinctRowThatKeepsComingStaysInTotalsAndTops`. All seven cases failed before.
 
-**Cost.** With expiry, each row of the `DISTINCT`'s input is also sent to the operator after it, and recorded there. `try --code` of an unchanged script over epochs of 0.5.0 exits with 1, since the total's state differs. That is true: a repeat now moves the key's expiry timer, which is state. Without `--code`, or without the `DISTINCT`, it says "identical".
+**Cost.** With expiry, each row of the `DISTINCT`'s input is also sent to the operator after it, and recorded there.
 
-**Mended later.** [A join did not pass such a renewal on](renewal-stops-at-a-join.md).
+**Left open.** [A join does not pass such a renewal on](renewal-stops-at-a-join.md).

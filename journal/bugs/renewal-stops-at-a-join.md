@@ -1,13 +1,13 @@
-# A DISTINCT row's renewal stopped at a join
+# A DISTINCT row's renewal stops at a join (open)
 
-**Found by** the tester of SQL, a model, with `fuzz-renewals.sh`. The case was `renewal-stops-at-a-join.sh`.
+**Found by** the tester of SQL, a model, with `fuzz-renewals.sh`. The case is `faults/known/sql/renewal-stops-at-a-join.sh`.
 
-**How it showed.** With expiry, a join of three `DISTINCT` tables lost a row, though its first two parts kept coming. A count over an outer join started anew too.
+**How it shows.** With expiry, a join of three `DISTINCT` tables loses a row, though its first two parts keep coming.
 
-**Cause.** `RegularJoin` renewed its own copy of a repeated row, and sent nothing on.
+**Cause.** `RegularJoin` renews its own copy of a repeated row, and sends nothing on.
 
-**Fix.** If a later operator keeps its results, the join [sends them again with a weight of 0](expiry-forgets-a-row-of-a-top.md). Where its rows only append, those are split off as a second flow, so no stored row changes. An inner join with a side of plain rows sends none, since a pair need not outlast such a row.
+**A fix was tried, and undone.** In commit 8e7150630 the join sent its results again [with a weight of 0](expiry-forgets-a-row-of-a-top.md), as a second flow where its rows only append. The answers were right, but each repeat sent a record for each partner. A tester, a model, joined 300,000 scans of 5 regions with 2,000 depots in each, and counted them. That ran at 900 records a second, where it had taken 21 s in all.
 
-**Test.** `StateTtlTest.aJoinPassesOnTheRenewalsOfDistinctRows`. All eleven cases failed before.
+**A mend of that failed too.** The join sent its results only when the row's rounded deadline moved, which is once a second. The count then took 19 s. But with a second join in its place, the job had not finished after 50 s, and had restarted twice for slow records. A join sorts all of a key's rows to renew one, so a round of renewals probably takes longer than the second until the next.
 
-**Cost.** With expiry, each repeat sends one record for each of its partners. A later join goes through all the rows of a key to renew one, so keys with many rows are slow. That was not timed.
+**What a fix needs.** A join must renew a row without going through the key's others. It should also pass a renewal on only when the later copy is near its end, which takes one more stored time for each row. Neither was tried, since both change stored state.

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
-import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -60,7 +59,6 @@ final class Translator implements Translation {
   private final Map<Table, NamedReader> readers = new HashMap<>();
   private final Map<Table, String> outputs = new HashMap<>();
   private final Map<String, RowFlow> translated = new HashMap<>();
-  private final Map<String, RowFlow> renewalsBeside = new HashMap<>();
   private final Map<String, PipelineOutline.Feed> feeds = new HashMap<>();
   private final Deque<Frame> underWay = new ArrayDeque<>();
   private final List<String> askOnlyWhetherLate = new ArrayList<>();
@@ -251,24 +249,7 @@ final class Translator implements Translation {
     return (step instanceof PlanStep.Rank && !mayResend(step))
         || ((step instanceof PlanStep.Rank || step instanceof PlanStep.Aggregate)
             && DistinctRepeats.areIn(step.inputs().getFirst()))
-        || (step instanceof PlanStep.Join join && DistinctRepeats.passThrough(join))
         || step.inputs().stream().anyMatch(this::hasRenewals);
-  }
-
-  @Override
-  public boolean isKeptLater() {
-    String own = identities.of(underWay.element().step);
-    return inserts.stream().anyMatch(it -> keeps(it.query(), false, own));
-  }
-
-  private boolean keeps(PlanStep step, boolean kept, String wanted) {
-    boolean keepsInputs =
-        kept
-            || step instanceof PlanStep.Join
-            || step instanceof PlanStep.Aggregate
-            || step instanceof PlanStep.Rank;
-    return (kept && identities.of(step).equals(wanted))
-        || step.inputs().stream().anyMatch(it -> keeps(it, keepsInputs, wanted));
   }
 
   @Override
@@ -280,33 +261,6 @@ final class Translator implements Translation {
     return identities.of(step).equals(wanted)
         ? 1
         : step.inputs().stream().mapToInt(it -> reads(it, wanted)).sum();
-  }
-
-  @Override
-  public RowFlow setRenewalsAside(RowFlow rows) {
-    RowFlow added = ofWeight(1, rows);
-    renewalsBeside.put(added.variable(), rows);
-    return added;
-  }
-
-  @Override
-  public RowFlow renewals(PlanStep step) {
-    if (step instanceof PlanStep.Calc calc) {
-      RowFlow input = renewals(calc.input());
-      return new StatelessSteps(this).calc(calc, input, input.row().values("r"));
-    }
-    RowFlow rows = aside(step);
-    RowFlow both = renewalsBeside.get(rows.variable());
-    // A join that updates has its renewals among its rows.
-    return both == null ? flow(rows.row(), rows + ".filter(r -> false)") : ofWeight(0, both);
-  }
-
-  private RowFlow ofWeight(int weight, RowFlow rows) {
-    RowClass plain = source.record(rows.row().fields(), false);
-    return flow(
-        plain,
-        "%s.filter(r -> r.weight() == %d).map(%s, r -> %s)"
-            .formatted(rows, weight, plain.token(), plain.create(rows.row().values("r"))));
   }
 
   @Override

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,7 +77,7 @@ public class AccumulatorsTest {
     }
   }
 
-  public static class Counting {
+  public static final class WithoutRetract {
     public long[] createAccumulator() {
       return new long[1];
     }
@@ -87,59 +86,22 @@ public class AccumulatorsTest {
       count[0]++;
     }
 
-    public void retract(long[] count, int unused) {
-      count[0]--;
-    }
-  }
-
-  public static final class Tallying extends Counting {
     public long getValue(long[] count) {
       return count[0];
     }
   }
 
-  public static final class NullForSome extends Counting {
-    public @Nullable String getValue(long[] count) {
-      return count[0] == 0 ? "none" : null;
-    }
-  }
-
-  public static final class Dividing extends Counting {
-    public long getValue(long[] count) {
-      return 10 / count[0];
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          Tallying | id, 0 FROM t a WHERE (SELECT f(id) FROM t WHERE v = a.id) = 0 | [[1, 0]]
-          Tallying | id, n FROM t a, LATERAL (SELECT f(id) AS n FROM t WHERE v = a.id) | [[1, 0], [2, 2]]
-          Tallying | id, (SELECT f(id) + 1 FROM t WHERE v = 0) FROM t | [[1, 1], [2, 1]]
-          Tallying | id FROM t, (SELECT f(id) AS n FROM t WHERE v = 0) WHERE id > n + 1 | [[2]]
-          NullForSome | id, (SELECT f(id) FROM t WHERE v = a.id) FROM t a | [[1, none], [2, null]]
-          NullForSome | (SELECT f(id) FROM t), (SELECT f(id) FROM t WHERE v = 0) FROM t | [[null, none], [null, none]]
-          NullForSome | n, c FROM t a, LATERAL (SELECT f(id) AS n, COUNT(*) AS c FROM t WHERE v = a.id) | [[none, 0], [null, 2]]
-          Dividing | id, (SELECT f(id) FROM t WHERE v = a.id) FROM t a | [[1, null], [2, 5]]
-          """)
-  void aSubqueryWithNoRowsGivesAnEmptyOnesValue(String function, String query, String expected) {
+  @Test
+  void aSubqueryOverAppendedRowsNeedsNoRetractThoughItsOuterRowsUpdate() {
     String script =
         """
-        CREATE FUNCTION f AS '%s$%s';
+        CREATE FUNCTION f AS '%s';
         CREATE TABLE t (id INT, v INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
-        SELECT %s
+        SELECT n, (SELECT f(id) FROM t WHERE v = a.v) FROM (SELECT v, MAX(id) n FROM t GROUP BY v) a
         """
-            .formatted(AccumulatorsTest.class.getName(), function, query);
+            .formatted(WithoutRetract.class.getName());
     try (var test = TestPipeline.of(SqlScript.of(script))) {
-      List<String> rows = new ArrayList<>();
-      List<String> changes = test.sendLines("t", "1,2\n2,2\n").lines("result");
-      changes.stream().filter(it -> it.startsWith("+")).forEach(it -> rows.add(it.substring(2)));
-      changes.stream()
-          .filter(it -> it.startsWith("-"))
-          .forEach(it -> assertThat(rows.remove(it.substring(2))).as(it).isTrue());
-      assertThat(rows.stream().sorted().toList()).hasToString(expected);
+      assertThat(test.sendLines("t", "1,7\n5,7\n").lines("result")).last().isEqualTo("+I[5, 2]");
     }
   }
 

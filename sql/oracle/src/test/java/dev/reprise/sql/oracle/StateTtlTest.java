@@ -146,31 +146,6 @@ class StateTtlTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          SELECT c.n FROM pairs JOIN seen c ON m + 1 = c.n WHERE m = 2 | 3
-          SELECT c.n FROM t c JOIN (SELECT DISTINCT m FROM pairs WHERE m = 2) ON m + 1 = c.n | 3
-          SELECT c.n FROM pairs a JOIN pairs b ON a.m = b.m JOIN t c ON b.m + 1 = c.n | 3
-          SELECT COUNT(*) FROM pairs | 2
-          SELECT COUNT(*) FROM seen a JOIN seen b ON a.k = b.k | 9
-          SELECT m FROM pairs QUALIFY ROW_NUMBER() OVER (ORDER BY m) = 1 | 2
-          SELECT COUNT(*) FROM seen a LEFT JOIN t b ON a.n = -b.n | 3
-          SELECT COUNT(*) FROM t b RIGHT JOIN seen a ON a.n = -b.n AND a.k = b.k | 3
-          SELECT COUNT(*) FROM seen a FULL JOIN seen b ON a.n = b.n AND a.k = b.k | 3
-          SELECT COUNT(*) FROM seen a WHERE NOT EXISTS (SELECT 1 FROM t WHERE n > a.n + 5) | 3
-          SELECT COUNT(*) FROM seen a JOIN (SELECT n FROM seen UNION ALL SELECT -MAX(n) FROM t) b ON a.n = b.n | 3
-          """)
-  void aJoinPassesOnTheRenewalsOfDistinctRows(String query, int last) {
-    aDistinctRowThatKeepsComingStaysInTotalsAndTops(
-        "CREATE VIEW pairs AS SELECT b.n AS m FROM seen a JOIN seen b ON a.k = b.k AND a.n + 1 ="
-            + " b.n;"
-            + query,
-        last);
-  }
-
   /** A second operator would have none of a running script's state. */
   @Test
   void aDistinctThatIsReadTwiceIsStillOneOperator() {

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.code;
 
-import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.TotalOrder;
 import dev.reprise.sql.plan.functions.UserFunction;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.rel.type.RelDataType;
@@ -164,27 +162,9 @@ public final class ExpressionCode {
     return new JavaValue(code.toString(), SqlTypes.nullable(type, nullable));
   }
 
-  /** The result of a user's {@code getValue}, whose call is written given its Java type. */
-  public static JavaValue ofUserTotal(
-      JavaSource source, RelDataType type, UnaryOperator<String> call) {
-    RelDataType object = JavaTimes.typeFor(type);
-    JavaValue value = JavaValue.nullable(call.apply(source.boxedType(object)), object);
-    return SqlTypeUtil.isDecimal(object)
-        ? CastCode.fitted(value, object)
-        : JavaTimes.convert(source, NestedCode.copied(source, value), type);
-  }
-
   private JavaValue eager(RexCall call, List<JavaValue> values, RelDataType type) {
     if (call.getOperator() instanceof UserFunction function) {
       return calls.user(function, values);
-    } else if (call.getOperator() instanceof EmptyAccumulatorValue empty) {
-      String instance = source.instanceOf(empty.aggregate.type);
-      return ofUserTotal(
-          source,
-          type,
-          boxed ->
-              "UserTotals.<%s>call(() -> %s.getValue(%2$s.createAccumulator()))"
-                  .formatted(boxed, instance));
     } else if (call.getOperator() instanceof TotalOrder order) {
       return inTotalOrder(order.getName(), values);
     }

@@ -29,15 +29,6 @@ public interface Translation {
    */
   RowFlow aside(PlanStep step);
 
-  /** Takes a join's rows of weight 1 and 0, and returns the former as a flow that only appends. */
-  RowFlow setRenewalsAside(RowFlow rows);
-
-  /** As {@link #aside}, for calculations over a join, but of the renewals that it set aside. */
-  RowFlow renewals(PlanStep step);
-
-  /** Whether rows of the step that is being translated reach a join, a total or a top. */
-  boolean isKeptLater();
-
   /** Whether no other step of the script equals this one. */
   boolean isReadOnce(PlanStep step);
 

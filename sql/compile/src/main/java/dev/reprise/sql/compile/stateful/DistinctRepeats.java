@@ -8,27 +8,11 @@ import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The rows that a DISTINCT drops, with which later operators renew their state. */
 public final class DistinctRepeats {
   private DistinctRepeats() {}
-
-  /** Steps that give them, from a DISTINCT's input or else from a join's renewals. */
-  private record RepeatedRows(PlanStep rows, boolean ofJoin) {
-    RepeatedRows through(UnaryOperator<PlanStep> step) {
-      return new RepeatedRows(step.apply(rows), ofJoin);
-    }
-  }
-
-  /** Whether a result of the join may be made of such rows alone, and so last as they do. */
-  public static boolean passThrough(PlanStep.Join join) {
-    boolean left = areIn(join.left());
-    boolean right = areIn(join.right());
-    return (left && (right || join.type().generatesNullsOnRight()))
-        || (right && join.type().generatesNullsOnLeft());
-  }
 
   public static boolean areIn(PlanStep step) {
     return withRepeats(step).findAny().isPresent();
@@ -39,7 +23,7 @@ public final class DistinctRepeats {
     return t.flow(
         rows.row(),
         withRepeats(step)
-            .map(it -> it.ofJoin ? t.renewals(it.rows) : t.aside(it.rows))
+            .map(t::aside)
             .map(it ->
                 "%s.map(%s, r -> %s)"
                     .formatted(it, rows.row().token(), rows.row().create(it.row().values("r"))))
@@ -55,27 +39,22 @@ public final class DistinctRepeats {
   }
 
   /** What each DISTINCT adds to a step's rows, but with every repeat. */
-  private static Stream<RepeatedRows> withRepeats(PlanStep step) {
+  private static Stream<PlanStep> withRepeats(PlanStep step) {
     return switch (step) {
       case PlanStep.Calc it when isSteady(it) ->
           withRepeats(it.input())
-              .map(repeats ->
-                  repeats.through(rows ->
-                      new PlanStep.Calc(
-                          it.origin(), rows, it.condition(), it.values(), it.names())));
+              .map(rows ->
+                  new PlanStep.Calc(it.origin(), rows, it.condition(), it.values(), it.names()));
       case PlanStep.Union it -> it.inputs().stream().flatMap(DistinctRepeats::withRepeats);
       case PlanStep.Aggregate it when isDistinct(it) ->
-          Stream.concat(Stream.of(new RepeatedRows(it.input(), false)), withRepeats(it.input()))
-              .map(repeats ->
-                  repeats.through(rows ->
-                      new PlanStep.Calc(
-                          it.origin(),
-                          rows,
-                          Rex.TRUE,
-                          it.keys().stream().map(Rex.columns(rows.fields())::get).toList(),
-                          Calcs.names(it))));
-      case PlanStep.Join it when !it.type().isOuterJoin() && passThrough(it) ->
-          Stream.of(new RepeatedRows(it, true));
+          Stream.concat(Stream.of(it.input()), withRepeats(it.input()))
+              .map(rows ->
+                  new PlanStep.Calc(
+                      it.origin(),
+                      rows,
+                      Rex.TRUE,
+                      it.keys().stream().map(Rex.columns(rows.fields())::get).toList(),
+                      Calcs.names(it)));
       default -> Stream.empty();
     };
   }

@@ -16,28 +16,28 @@ import dev.reprise.sql.plan.steps.UniqueKey;
 record DistinctSides(Translation t, PlanStep.Join join) {
   RowFlow translate(boolean isLeft) {
     PlanStep side = isLeft ? join.left() : join.right();
-    return repeats(isLeft)
+    return comesWithRepeats(isLeft)
         ? t.upserts(side, requireNonNull(UniqueKey.of(side)))
         : t.translate(side);
   }
 
+  /**
+   * Whether a row that the join already has only renews it. Even a DISTINCT that drops repeats
+   * sends one if its own copy expires just before the join's.
+   */
   boolean repeats(boolean isLeft) {
     PlanStep side = isLeft ? join.left() : join.right();
     return !t.settings().stateTtl().isZero()
         && UniqueKey.of(side) != null
-        && DistinctRepeats.isDistinct(side)
-        && t.isReadOnce(beneathCalcs(side));
+        && DistinctRepeats.isDistinct(side);
+  }
+
+  private boolean comesWithRepeats(boolean isLeft) {
+    return repeats(isLeft) && t.isReadOnce(beneathCalcs(isLeft ? join.left() : join.right()));
   }
 
   private static PlanStep beneathCalcs(PlanStep step) {
     return step instanceof PlanStep.Calc it ? beneathCalcs(it.input()) : step;
-  }
-
-  /** Whether a later operator keeps results that are made of such rows alone. */
-  boolean passesOn() {
-    return !t.settings().stateTtl().isZero()
-        && DistinctRepeats.passThrough(join)
-        && t.isKeptLater();
   }
 
   /** Whether either side has {@link #renewals}. */
@@ -54,7 +54,7 @@ record DistinctSides(Translation t, PlanStep.Join join) {
 
   private boolean isRenewed(boolean isLeft) {
     return !t.settings().stateTtl().isZero()
-        && !repeats(isLeft)
+        && !comesWithRepeats(isLeft)
         && DistinctRepeats.areIn(isLeft ? join.left() : join.right());
   }
 }

@@ -51,18 +51,14 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
           "a clock or a random value in the condition of a join whose results change");
     }
     var distinct = new DistinctSides(t, step);
-    boolean passesOn = distinct.passesOn();
-    RowFlow results =
-        call(
-            "RegularJoin.of",
-            "all rows of both sides" + t.lifetime(),
-            updates || passesOn,
-            sides.canPair(true),
-            sides.canPair(false),
-            t.ttl(),
-            distinct.repeats(true) + ", " + distinct.repeats(false),
-            passesOn + renewals(distinct));
-    return passesOn && !updates ? t.setRenewalsAside(results) : results;
+    return call(
+        "RegularJoin.of",
+        "all rows of both sides" + t.lifetime(),
+        updates,
+        sides.canPair(true),
+        sides.canPair(false),
+        t.ttl(),
+        distinct.repeats(true) + ", " + distinct.repeats(false) + renewals(distinct));
   }
 
   private String renewals(DistinctSides distinct) {

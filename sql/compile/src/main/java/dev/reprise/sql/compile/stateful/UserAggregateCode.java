@@ -1,7 +1,7 @@
 package dev.reprise.sql.compile.stateful;
 
 import dev.reprise.sql.compile.code.CallCode;
-import dev.reprise.sql.compile.code.ExpressionCode;
+import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaTimes;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -20,6 +20,7 @@ import java.util.StringJoiner;
 import java.util.function.Supplier;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Writes the calls of one of a user's aggregate functions. */
 final class UserAggregateCode {
@@ -97,12 +98,16 @@ final class UserAggregateCode {
                 retracts ? "if (w < 0) " + instance + ".retract" + operands + " else" : "",
                 instance,
                 operands));
-    return () ->
-        ExpressionCode.ofUserTotal(
-            source,
-            fit.result(),
-            boxed ->
-                "%s.<%s>read(%s, %s::getValue)"
-                    .formatted(totals, boxed, all.get("a", slot), instance));
+    return () -> {
+      RelDataType object = JavaTimes.typeFor(fit.result());
+      JavaValue value =
+          JavaValue.nullable(
+              "%s.<%s>read(%s, %s::getValue)"
+                  .formatted(totals, source.boxedType(object), all.get("a", slot), instance),
+              object);
+      return SqlTypeUtil.isDecimal(object)
+          ? CastCode.fitted(value, object)
+          : JavaTimes.convert(source, NestedCode.copied(source, value), fit.result());
+    };
   }
 }

@@ -1,6 +1,5 @@
 package dev.reprise.sql.plan.functions;
 
-import java.lang.reflect.Method;
 import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlAggFunction;
@@ -14,7 +13,6 @@ public final class UserAggregate extends SqlAggFunction {
   public final Class<?> type;
   public final Class<?> accumulator;
   public final boolean canRetract;
-  private final Method getValue;
   private final List<Overload> overloads;
 
   UserAggregate(
@@ -22,7 +20,6 @@ public final class UserAggregate extends SqlAggFunction {
       Class<?> type,
       Class<?> accumulator,
       boolean canRetract,
-      Method getValue,
       List<Overload> overloads) {
     super(
         name,
@@ -38,23 +35,7 @@ public final class UserAggregate extends SqlAggFunction {
     this.type = type;
     this.accumulator = accumulator;
     this.canRetract = canRetract;
-    this.getValue = getValue;
     this.overloads = overloads;
-  }
-
-  /** Whether an empty accumulator has a value. An average that divides by zero there has none. */
-  public boolean hasValueForNoRows() {
-    try {
-      Object function = type.getConstructor().newInstance();
-      return getValue.invoke(function, type.getMethod("createAccumulator").invoke(function))
-          != null;
-    } catch (ReflectiveOperationException _) {
-      return false;
-    }
-  }
-
-  public boolean mayGiveNull() {
-    return !getValue.getReturnType().isPrimitive();
   }
 
   /** The method {@code accumulate} for a call that has been validated. */

@@ -82,7 +82,6 @@ final class UserFunctions {
         type,
         named("createAccumulator").getFirst().getReturnType(),
         !named("retract").isEmpty(),
-        named("getValue").getFirst(),
         named("accumulate").stream().map(it -> overload(it, 1, result)).toList());
   }
 

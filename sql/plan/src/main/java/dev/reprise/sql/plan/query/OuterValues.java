@@ -5,7 +5,6 @@ import static dev.reprise.sql.plan.types.SqlTypes.REX;
 
 import com.google.common.collect.ImmutableList;
 import dev.reprise.sql.plan.steps.EmptyTotals;
-import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepOrigin;
 import dev.reprise.sql.plan.types.SqlTypes;
@@ -129,15 +128,12 @@ final class OuterValues {
     if (!Rels.isTotals(node)) {
       return groups;
     }
-    if (calls.stream().anyMatch(it -> EmptyTotals.needsMark(it.getAggregation()))) {
-      groups = Rels.project(groups, PlanStep.concat(Rels.columns(groups), List.of(Rex.TRUE)));
-    }
     RelNode padded = Rels.join(values, JoinRelType.LEFT, groups, same(values, groups));
     List<RexNode> columns = Rels.columns(padded);
     List<RexNode> results = new ArrayList<>(first(columns));
     for (AggregateCall call : calls) {
       RexNode total = columns.get(width + results.size());
-      results.add(EmptyTotals.orEmpty(total, columns.getLast(), call.getAggregation()));
+      results.add(EmptyTotals.orEmpty(total, call.getAggregation().getName()));
     }
     return Rels.project(padded, results);
   }

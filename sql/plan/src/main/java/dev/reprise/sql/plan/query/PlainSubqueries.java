@@ -1,12 +1,10 @@
 package dev.reprise.sql.plan.query;
 
-import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.steps.Rex;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.CorrelationId;
 import org.apache.calcite.rel.logical.LogicalAggregate;
 import org.apache.calcite.rel.logical.LogicalCorrelate;
@@ -98,11 +96,7 @@ final class PlainSubqueries {
     boolean ofOneColumn = subquery.getOperands().size() == 1 && (free || !joins(node));
     boolean known =
         switch (subquery.getKind()) {
-          case SCALAR_QUERY ->
-              free
-                  || (Rels.isTotals(top)
-                      ? !hasOwnValueForNoRows((Aggregate) top)
-                      : correlated == 1);
+          case SCALAR_QUERY -> free || Rels.isTotals(top) || correlated == 1;
           case EXISTS -> !free || !correlates;
           case IN -> filters || ofOneColumn;
           case SOME -> ofOneColumn && correlated == (free ? 0 : 1) && hasExtremes(rows);
@@ -120,13 +114,6 @@ final class PlainSubqueries {
     return SqlTypeUtil.isExactNumeric(type)
         || SqlTypeUtil.isCharacter(type)
         || SqlTypeUtil.isDatetime(type);
-  }
-
-  /** Calcite takes every total of no rows but a count for NULL. */
-  private static boolean hasOwnValueForNoRows(Aggregate totals) {
-    return totals.getAggCallList().stream()
-        .anyMatch(
-            it -> it.getAggregation() instanceof UserAggregate own && own.hasValueForNoRows());
   }
 
   private static boolean hasTotals(RelNode node) {

@@ -1,7 +1,5 @@
 package dev.reprise.sql.plan.steps;
 
-import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
-import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.math.BigDecimal;
 import java.util.List;
@@ -10,7 +8,6 @@ import org.apache.calcite.plan.Strong;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.util.ImmutableBitSet;
 
@@ -41,17 +38,8 @@ public final class EmptyTotals {
         || (join.type() != JoinRelType.INNER && !alwaysPairs)) {
       return join;
     }
-    PlanStep marked =
-        totals.calls().stream().anyMatch(it -> needsMark(it.operator()))
-            ? new PlanStep.Calc(
-                join.origin(),
-                totals,
-                Rex.TRUE,
-                PlanStep.concat(Rex.columns(totals.fields()), List.of(Rex.TRUE)),
-                PlanStep.concat(Calcs.names(totals), List.of("$found")))
-            : totals;
     PlanStep padded =
-        new PlanStep.Join(join.origin(), join.left(), marked, JoinRelType.LEFT, Rex.TRUE);
+        new PlanStep.Join(join.origin(), join.left(), totals, JoinRelType.LEFT, Rex.TRUE);
     List<RexNode> columns = Rex.columns(padded.fields());
     int split = join.left().fields().size();
     UnaryOperator<RexNode> ofTotals =
@@ -61,8 +49,7 @@ public final class EmptyTotals {
                 ref ->
                     orEmpty(
                         columns.get(split + ref.getIndex()),
-                        columns.getLast(),
-                        totals.calls().get(ref.getIndex()).operator()));
+                        totals.calls().get(ref.getIndex()).function()));
     List<RexNode> values =
         PlanStep.concat(columns.subList(0, split), above.values().stream().map(ofTotals).toList());
     RexNode condition =
@@ -77,30 +64,16 @@ public final class EmptyTotals {
         : Calcs.of(join.origin(), padded, condition, values, Calcs.names(join));
   }
 
-  /** Whether it takes a column that is never NULL to tell if the function had any rows. */
-  public static boolean needsMark(SqlOperator function) {
-    return function instanceof UserAggregate own && own.mayGiveNull() && own.hasValueForNoRows();
-  }
-
-  /**
-   * A total that is NULL if there were no rows, as that function has it for none.
-   *
-   * @param mark is read only if the function {@linkplain #needsMark needs one}
-   */
-  public static RexNode orEmpty(RexNode total, RexNode mark, SqlOperator function) {
-    RexBuilder rex = SqlTypes.REX;
-    RexNode empty;
-    if (function instanceof UserAggregate own && own.hasValueForNoRows()) {
-      empty = rex.makeCall(new EmptyAccumulatorValue(own, total.getType()));
-    } else if (function.getName().equals("COUNT")) {
-      empty = rex.makeBigintLiteral(BigDecimal.ZERO);
-    } else {
+  /** A total that is NULL if there were no rows, as that function has it for none. */
+  public static RexNode orEmpty(RexNode total, String function) {
+    if (!function.equals("COUNT")) {
       return total;
     }
+    RexBuilder rex = SqlTypes.REX;
     return rex.makeCall(
         SqlStdOperatorTable.CASE,
-        rex.makeCall(SqlStdOperatorTable.IS_NULL, needsMark(function) ? mark : total),
-        empty,
+        rex.makeCall(SqlStdOperatorTable.IS_NULL, total),
+        rex.makeBigintLiteral(BigDecimal.ZERO),
         total);
   }
 }

@@ -19,7 +19,6 @@ public final class RegularJoin {
    *
    * @param leftCanPair false for a row that needn't be kept, such as one whose key is NULL
    * @param leftRepeats whether a row that is already there only renews it
-   * @param passesOn whether a repeat also sends its results again, with a weight of 0
    */
   public static <K, L, R, O> Flow<O> of(
       KeyedFlow<K, L> lefts,
@@ -30,9 +29,8 @@ public final class RegularJoin {
       Predicate<R> rightCanPair,
       StateTtl ttl,
       boolean leftRepeats,
-      boolean rightRepeats,
-      boolean passesOn) {
-    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats, passesOn);
+      boolean rightRepeats) {
+    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats);
     return both.process(lefts.connect(rights), name, ttl, both::take);
   }
 
@@ -47,9 +45,8 @@ public final class RegularJoin {
       StateTtl ttl,
       boolean leftRepeats,
       boolean rightRepeats,
-      boolean passesOn,
       KeyedFlow<K, Either<L, R>> renewals) {
-    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats, passesOn);
+    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats);
     return both.process(
         lefts.connect(rights).connect(renewals),
         name,
@@ -57,7 +54,7 @@ public final class RegularJoin {
         (either, state, out) -> {
           switch (either) {
             case Either.Left(var row) -> both.take(row, state, out);
-            case Either.Right(var row) -> both.renew(row, state, out);
+            case Either.Right(var row) -> both.renew(row, state);
           }
         });
   }
@@ -69,17 +66,12 @@ public final class RegularJoin {
         Predicate<R> rightCanPair,
         StateTtl ttl,
         boolean leftRepeats,
-        boolean rightRepeats,
-        boolean passesOn) {
+        boolean rightRepeats) {
       JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter(), ttl);
       JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter(), ttl);
-      // A pair need last only while both of its rows do, so one side's renewals will do for it.
-      boolean leftPassesOn = passesOn && (rule.leftOuter() || !rule.rightOuter());
-      boolean rightPassesOn = passesOn && rule.rightOuter();
       return new Both<>(
-          new Side<>(leftRows, rightRows, rule, leftCanPair, leftRepeats, leftPassesOn),
-          new Side<>(
-              rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats, rightPassesOn));
+          new Side<>(leftRows, rightRows, rule, leftCanPair, leftRepeats),
+          new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats));
     }
 
     <K, T> Flow<O> process(
@@ -103,10 +95,10 @@ public final class RegularJoin {
       }
     }
 
-    void renew(Either<L, R> either, KeyState<?> state, Emitter<O> out) {
+    void renew(Either<L, R> either, KeyState<?> state) {
       switch (either) {
-        case Either.Left<L, R>(L row) -> left.renew(row, state, out);
-        case Either.Right<L, R>(R row) -> right.renew(row, state, out);
+        case Either.Left<L, R>(L row) -> left.own.renew(state, row);
+        case Either.Right<L, R>(R row) -> right.own.renew(state, row);
       }
     }
   }
@@ -117,8 +109,7 @@ public final class RegularJoin {
       JoinedRows<R> others,
       JoinRule<L, R, O> rule,
       Predicate<L> canPair,
-      boolean repeats,
-      boolean passesOn) {
+      boolean repeats) {
     void take(L change, KeyState<?> state, Emitter<O> out) {
       int weight = Weights.of(change);
       L row = Weights.inserted(change);
@@ -128,13 +119,7 @@ public final class RegularJoin {
       }
       long[] partners = {0};
       if (repeats || canPair.test(row)) {
-        if (repeats && own.renew(state, row)) {
-          if (passesOn) {
-            renewResults(row, state, out);
-          }
-          return;
-        }
-        if (!own.accepts(state, row, weight)) {
+        if ((repeats && own.renew(state, row)) || !own.accepts(state, row, weight)) {
           return;
         }
         others.forEach(
@@ -152,23 +137,12 @@ public final class RegularJoin {
       }
     }
 
-    void renew(L row, KeyState<?> state, Emitter<O> out) {
-      if (passesOn) {
-        renewWithResults(row, state, out);
-      } else {
-        own.renew(state, row);
-      }
-    }
-
     private void renewWithResults(L row, KeyState<?> state, Emitter<O> out) {
-      if (!canPair.test(row) || own.renew(state, row)) {
-        renewResults(row, state, out);
-      }
-    }
-
-    private void renewResults(L row, KeyState<?> state, Emitter<O> out) {
       boolean[] alone = {true};
       if (canPair.test(row)) {
+        if (!own.renew(state, row)) {
+          return;
+        }
         others.forEach(
             state,
             (other, _) -> {

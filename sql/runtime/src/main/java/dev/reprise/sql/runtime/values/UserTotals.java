@@ -20,15 +20,9 @@ public record UserTotals<A>(Format.Custom<A> json, Callable<A> empty) {
 
   /** Applies a method to the accumulator that is stored, or to a new one if none is. */
   public <R> R read(@Nullable String stored, Use<A, R> method) {
-    return call(() ->
-        method.on(
-            stored == null ? empty.call() : requireNonNull(json.decode(stored.getBytes(UTF_8)))));
-  }
-
-  /** Calls the user's methods, which may declare exceptions. */
-  public static <R> R call(Callable<R> methods) {
     try {
-      return methods.call();
+      return method.on(
+          stored == null ? empty.call() : requireNonNull(json.decode(stored.getBytes(UTF_8))));
     } catch (RuntimeException e) {
       throw e;
     } catch (Exception e) {
