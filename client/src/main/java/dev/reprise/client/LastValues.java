@@ -174,7 +174,7 @@ public final class LastValues {
           stored == null
               ? null
               : new LimitCheck(
-                  port.target(), port.rows(), OutgoingValues.unregistered(port.encoding()), stored);
+                  port.target(), port.rows(), stored);
     }
 
     void add(String id, Message message) throws IOException {
