@@ -170,11 +170,7 @@ public final class LastValues {
       this.port = port;
       trial = OutgoingValues.trial(port);
       String stored = surveyed.limitsOf(port.target());
-      limits =
-          stored == null
-              ? null
-              : new LimitCheck(
-                  port.target(), port.rows(), stored);
+      limits = stored == null ? null : new LimitCheck(port.target(), port.rows(), stored);
     }
 
     void add(String id, Message message) throws IOException {
