@@ -16,15 +16,13 @@ public final class JsonState<T> implements Format.Custom<T> {
   private JsonState(Class<T> type, StandIn standIn) {
     this.type = type;
     this.standIn = standIn;
-    json = new SingleValues<>((Class<Object>) standIn.type(), Format.json());
+    json = SingleValues.ownJson((Class<Object>) standIn.type());
   }
 
   public static <T> Format.Custom<T> of(Class<T> type) {
     NewTypeCheck.asState(type);
     StandIn standIn = StandIn.changeable(type);
-    return standIn == null
-        ? new SingleValues<>(type, Format.json())
-        : new JsonState<>(type, standIn);
+    return standIn == null ? SingleValues.ownJson(type) : new JsonState<>(type, standIn);
   }
 
   @Override

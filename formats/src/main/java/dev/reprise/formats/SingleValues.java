@@ -7,10 +7,13 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.JsonLines;
+import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.decoding.Decoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One of Reprise's formats, lent to a pipeline's own code. One task owns each instance. */
@@ -27,12 +30,17 @@ public final class SingleValues<T> implements Format.Custom<T> {
 
   /** {@code rules} are those of the release that planned the pipeline. */
   public SingleValues(Class<T> type, Format<? super T> format, int rules) {
+    this(type, format, rules, json -> JsonLines.reader(json, Rule.CURRENT));
+  }
+
+  private SingleValues(
+      Class<T> type, Format<? super T> format, int rules, Function<Class<?>, LineReader<?>> json) {
     if ((Format<?>) format instanceof Format.RegistryAvro
         || (Format<?>) format instanceof Format.RegistryProtobuf) {
       throw new IllegalArgumentException(
           "a codec can't use a registry, which a replay would not have");
     }
-    decoder = Formats.decoder(format, type);
+    decoder = Formats.decoders(Rule.CURRENT).withJson(format, type, json);
     encoder =
         Formats.encoder(
             Rule.CONVERSIONS.isIn(rules)
@@ -46,6 +54,12 @@ public final class SingleValues<T> implements Format.Custom<T> {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** It decodes only what it has encoded, so the limits of input don't apply. */
+  static <T> SingleValues<T> ownJson(Class<T> type) {
+    return new SingleValues<>(
+        type, Format.json(), Rule.CURRENT, json -> JsonLines.readerOfOwnLines(json, Rule.CURRENT));
   }
 
   @Override

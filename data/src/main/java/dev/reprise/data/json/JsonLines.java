@@ -56,13 +56,23 @@ public final class JsonLines {
 
   /** Reads by that version of the rules, so that old captures replay. */
   public static <T> LineReader<T> reader(Class<T> type, int rules) {
+    return newReader(type, rules, false);
+  }
+
+  /** Reads what a {@link #writer} wrote, to which the limits of input don't apply. */
+  public static <T> LineReader<T> readerOfOwnLines(Class<T> type, int rules) {
+    return newReader(type, rules, true);
+  }
+
+  private static <T> LineReader<T> newReader(Class<T> type, int rules, boolean isOwn) {
     return converting(
         type,
         it ->
             new Reader<>(
                 parser(it, FieldDefaults.of(it, rules)),
                 rules,
-                it.isAnnotationPresent(PlainJson.class)));
+                it.isAnnotationPresent(PlainJson.class),
+                isOwn));
   }
 
   private static RecordReader.Parser parser(Class<?> type, FieldDefaults defaults) {
@@ -132,9 +142,10 @@ public final class JsonLines {
     /** Where the input's last line feed with padding after it was. Checked before each use. */
     private int lastFeed = -1;
 
-    Reader(RecordReader.Parser parser, int rules, boolean plainOnly) {
+    Reader(RecordReader.Parser parser, int rules, boolean plainOnly, boolean isOwn) {
       this.json = new JsonInput(rules);
       json.plainOnly = plainOnly;
+      json.isOwn = isOwn;
       this.parser = parser;
     }
 
