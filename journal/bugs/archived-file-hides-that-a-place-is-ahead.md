@@ -12,4 +12,4 @@
 
 **What failed on the way.** The first fix compared the two whole counts of records. A third tester showed that it refused pipelines which had caught up, since a count starts without the files that had left.
 
-**Cost.** One more read of the manifest when an output moves. If that epoch has been collected while the pipeline is still behind, positions alone decide, as before.
+**Cost.** One more read of the manifest when an output moves. If that epoch has been collected while the pipeline is still behind, positions alone decide, as before. A tester showed that with a fork that keeps no captures, so it is [still open](../../faults/known/admitted/archived-file-hides-that-a-relative-is-ahead.sh). A mend would store what is owed in a note of its own.
