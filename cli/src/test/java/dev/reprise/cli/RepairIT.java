@@ -153,7 +153,7 @@ class RepairIT {
     assertThat(history().version().submission().file().digest()).isEqualTo(submitted.digest());
     assertThat(history().version().submission().parameters()).containsOnlyKeys("lorry");
     assertThat(apply("{lorry: 50}").exitedWith(Exit.USAGE).out()).contains("bring the bug back");
-    assertThat(apply("{lorry: 5, region: n}", "--dry-run").exitedWith(Exit.USAGE).out())
+    assertThat(apply("{lorry: 5, region: n}", "--dry-run").exitedWith(Exit.DIFFERS).out())
         .contains("--keep-state bill");
     assertThat(apply("{lorry: 5}").exitedWith(Exit.OK).out()).contains("unchanged");
     long restored = history().lastEpoch();

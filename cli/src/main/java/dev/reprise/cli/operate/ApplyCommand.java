@@ -34,9 +34,7 @@ public final class ApplyCommand implements Callable<Integer> {
 
   @Option(
       names = "--dry-run",
-      description =
-          "Only show what differs, and exit with 1 if anything does, or with 2 if it would be"
-              + " refused.")
+      description = "Only show what differs, and exit with 1 if anything does.")
   boolean dryRun;
 
   @Option(
@@ -69,7 +67,9 @@ public final class ApplyCommand implements Callable<Integer> {
           result = applier.apply(declared.get(i));
         }
         Terminal.print(format.of(result));
-        exit = Math.max(exit, exitCode(result));
+        // A change that an upgrade would refuse is still a difference, as scripts expect.
+        boolean differs = dryRun && !tries && result.action() == Applier.Action.REFUSED;
+        exit = Math.max(exit, exitCode(differs ? compared.get(i) : result));
       }
       return exit;
     }
