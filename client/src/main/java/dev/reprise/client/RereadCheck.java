@@ -69,13 +69,17 @@ final class RereadCheck {
           new CursorSurvey(next.name(), name, url, cursors, forSource(planned)).check(client);
         } else if (!FolderUrl.parse(url).follow()) {
           Set<String> givenUp = FolderUrl.lost(url);
+          Set<String> ended = reader.equals(start.version()) ? endedAt(start, name) : Set.of();
           checkFiles(
               client,
               next,
               name,
               planned.stream()
                   .filter(it ->
-                      requireNonNull(cursors.get(it.name())).offset() < it.length()
+                      OverwrittenFiles.hasMore(
+                              SourceIntake.forSource(it),
+                              requireNonNull(cursors.get(it.name())),
+                              ended.contains(it.name()))
                           && !givenUp.contains(it.name()))
                   .toList());
         }
@@ -87,6 +91,17 @@ final class RereadCheck {
     String own =
         epoch == history.lastEpoch() ? null : lostFiles(store, history, start, next.inputs());
     return own != null ? own : lostByRelatives(store, history, start, next.inputs(), places);
+  }
+
+  private static Set<String> endedAt(StartingPoint start, String input) {
+    Plan.Operator source = start.version().plan().operator(input);
+    return Set.copyOf(
+        start.snapshots().stream()
+            .filter(it -> it.operator().equals(input))
+            .flatMap(it -> it.positions().stream())
+            .filter(it -> it.ended())
+            .map(it -> it.nameIn(source))
+            .toList());
   }
 
   /** An input may have been added since the start. */

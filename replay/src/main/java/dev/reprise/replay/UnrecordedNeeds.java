@@ -85,8 +85,7 @@ public final class UnrecordedNeeds {
         header = was.neededHeader(input) == null ? is.neededHeader(input) : null;
         columns = new ArrayList<>(is.neededColumns(input));
         columns.removeAll(was.neededColumns(input));
-        newTexts = new ArrayList<>(is.textColumns(input));
-        newTexts.removeAll(was.textColumns(input));
+        newTexts = is.textColumnsBeyond(was, input);
         partitions = is.needsPartitions(input) && !was.needsPartitions(input);
       } else if (!newTexts.isEmpty()
           && frame instanceof Step step

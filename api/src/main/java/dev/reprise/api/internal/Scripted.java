@@ -104,9 +104,12 @@ public interface Scripted {
     return Set.of();
   }
 
-  /** By input, the paths of the columns that it asks for as text, even if a file has bytes. */
-  default Map<String, List<String>> textColumns() {
-    return Map.of();
+  /**
+   * By input, the paths of the columns that it asks for as text, even if a file has bytes. It is
+   * null in a script that release 0.5.0 compiled.
+   */
+  default @Nullable Map<String, List<String>> textColumns() {
+    return null;
   }
 
   /** By input, the paths of the columns that it asks its table for. No others are recorded. */

@@ -3,6 +3,7 @@ package dev.reprise.connect.source;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source;
+import dev.reprise.formats.InputCompression;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import java.io.IOException;
@@ -16,6 +17,15 @@ import java.util.function.Predicate;
 /** Compares a bounded folder with its plan. */
 public final class OverwrittenFiles {
   private OverwrittenFiles() {}
+
+  /**
+   * The cursor of a compressed file counts expanded bytes, and so can't be set against its length.
+   */
+  public static boolean hasMore(Source.Partition planned, Source.Cursor at, boolean ended) {
+    boolean compressed =
+        FileRange.of(planned) == null && InputCompression.ofName(planned.name()) != null;
+    return !ended && (compressed || at.offset() != planned.end());
+  }
 
   /**
    * The planned files that have gone, or no longer have their {@link PlannedEnd}. A range is named

@@ -223,7 +223,17 @@ public final class Dataflow {
 
   /** As {@link Scripted#textColumns}. */
   public List<String> textColumns(String input) {
-    return script == null ? List.of() : script.textColumns().getOrDefault(input, List.of());
+    Map<String, List<String>> columns = script == null ? null : script.textColumns();
+    return columns == null ? List.of() : columns.getOrDefault(input, List.of());
+  }
+
+  /** Those of them that earlier code is known not to have asked for. */
+  public List<String> textColumnsBeyond(Dataflow earlier, String input) {
+    if (earlier.script != null && earlier.script.textColumns() == null) {
+      return List.of();
+    }
+    List<String> known = earlier.textColumns(input);
+    return textColumns(input).stream().filter(it -> !known.contains(it)).toList();
   }
 
   public boolean hasLookups() {

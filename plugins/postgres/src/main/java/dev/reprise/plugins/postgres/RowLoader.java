@@ -253,15 +253,12 @@ final class RowLoader {
   private void respell() throws SQLException {
     String held = spellingIn("reprise_target");
     String rows =
-        "%s WHERE NOT reprise_deleted AND %s AND (%s) <> (%s) AND EXISTS (SELECT FROM %s reprise_old WHERE reprise_old.reprise_deleted AND %s AND (%3$s) = (%s))"
+        "%s WHERE NOT reprise_deleted AND %s AND (%s) <> (%s) AND (%3$s) = ANY (reprise_spellings)"
             .formatted(
-                lastOfEachKey(),
+                lastWithDeletedSpellings(),
                 hasKeyOf("reprise_last"),
                 held,
-                spellingIn("reprise_last"),
-                STAGING,
-                hasKeyOf("reprise_old"),
-                spellingIn("reprise_old"));
+                spellingIn("reprise_last"));
     List<String> hashes =
         Sql.texts(
             connection,
@@ -283,8 +280,22 @@ final class RowLoader {
                 change("+ coalesce(sum(hash), 0) - (" + hashes.getFirst() + ")")));
   }
 
+  /**
+   * The staged rows have no statistics, so the server might join them by nested loops. It never
+   * does that for a full join, and the offset keeps it from making this an inner one.
+   */
+  private String lastWithDeletedSpellings() {
+    return """
+    (SELECT reprise_last.*, reprise_spellings FROM %s FULL JOIN
+      (SELECT %s, array_agg(DISTINCT %s) AS reprise_spellings FROM %s reprise_old WHERE reprise_deleted GROUP BY %2$s) reprise_gone
+    USING (%2$s) OFFSET 0) reprise_last\
+    """
+        .formatted(lastOfEachKey(), key, spellingIn("reprise_old"), STAGING);
+  }
+
   private String spellingIn(String row) {
-    return each(respelt, row + ".%1$s::text COLLATE \"C\"", ", ");
+    return "ARRAY[%s]::text COLLATE \"C\""
+        .formatted(each(respelt, row + ".%1$s::text COLLATE \"C\"", ", "));
   }
 
   private String hasKeyOf(String row) {

@@ -52,6 +52,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -949,6 +950,26 @@ class PostgresSinkTest {
       assertThat(hashes.get(0)).isEqualTo(hashes.get(1));
       assertThat(hashes.subList(1, keys.size())).doesNotHaveDuplicates();
     }
+  }
+
+  /** It takes seconds, and a plan that pairs each row with each deletion takes many minutes. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void manyKeysAreRespeltAtOnce() throws IOException {
+    server.sql(
+        """
+        CREATE EXTENSION citext; CREATE TABLE t (name citext PRIMARY KEY, desk int, gone bool);
+        INSERT INTO t SELECT 'User' || i, 0 FROM generate_series(1, 40000) i; ANALYZE t
+        """);
+    List<Login> changes = new ArrayList<>();
+    for (int i = 1; i <= 40_000; i++) {
+      changes.add(new Login("User" + i, 0, true));
+      changes.add(new Login("user" + i, 1, false));
+    }
+    publish(
+        sink("t"), Format.<Login>rows().key("name").deletedIf(Login::gone), Login.class, changes);
+    assertThat(server.sql("SELECT sum(desk) FROM t WHERE name::text LIKE 'user%'"))
+        .containsExactly("40000");
   }
 
   record Whole(BigInteger price) {}
