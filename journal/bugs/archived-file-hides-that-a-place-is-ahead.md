@@ -2,14 +2,15 @@
 
 **Found by** a tester of the fourth landing, a model.
 
-**How it showed.** A followed file was read, archived, and put back for a step back into a new folder. An upgrade back to the old folder then passed without `--republish`, and doubled its records. Another tester did the same with a fork.
+**How it showed.** A followed file was read, archived, and put back for a step back into a new folder. An upgrade back to the old folder then passed without `--republish`, and doubled its records.
 
 **Cause.** `LeftPlaces` counted only the positions in snapshots, which lose a file once it has left its folder.
 
-**Fix.** The epoch that a pipeline went back to lists the files that it must read again. Until its count of records covers those, it is behind every place that it or a relative has used.
+**Fix.** Its note also has the pipeline's whole count of records, which includes such files.
 
-**Test.** Three cases of `StepBackPlacesTest`, each written first and seen to fail.
+**Test.** `StepBackPlacesTest.aPlaceIsAheadByTheRecordsOfFilesThatHaveLeftTheirFolderToo`, written first and seen to fail.
 
-**What failed on the way.** The first fix compared the two whole counts of records. A third tester showed that it refused pipelines which had caught up, since a count starts without the files that had left.
+**What failed on the way.** The list of files to read again can't serve, since only the restored epoch has it. At first an ended relative's place was still compared by positions alone. The next tester doubled it, so that count is compared too (`soIsThePlaceOfARelative`, seen to fail).
 
-**Cost.** One more read of the manifest when an output moves. If that epoch has been collected while the pipeline is still behind, positions alone decide, as before. A tester showed that with a fork that keeps no captures, so it is [still open](../../faults/known/admitted/archived-file-hides-that-a-relative-is-ahead.sh). A mend would store what is owed in a note of its own.
+**Cost.** Files that left before the epoch of the step back count too. So a return to the old place can need `--republish` for a while after the pipeline has caught up. So can a fork's move to its parent's place, since its count starts without the files that had left. That refusal is [an open bug](../../faults/known/tables/caught-up-fork-is-refused-its-parents-place.sh).
+We tried counting only the files that the restored epoch lists as owed. Two testers then doubled output, after that epoch had expired and after a second fork, so we went back to the whole counts.

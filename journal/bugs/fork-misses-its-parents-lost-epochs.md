@@ -10,6 +10,6 @@
 
 **Test.** `RewindIT.aForkStopsAtATableThatHasLostItsParentsLastEpoch`, which fails without the fix.
 
-**What is left.** A table with none of the parent's epochs is taken for one that was made again, as people do before a fork from the start. Nothing can be compared once the parent has left the store, or if the fork renames the output. See also [the mends to this check](fork-stops-for-epochs-that-it-does-not-inherit.md).
+**What is left.** A table with none of the parent's epochs is taken for one that was made again, as people do before a fork from the start. Nothing can be compared once the parent has left the store, or if the fork renames the output or inherits a `lost-until`.
 
 **Cost.** One read of each ancestor's manifest. A fork into a table that was rolled back on purpose needs `lost-until=1`.

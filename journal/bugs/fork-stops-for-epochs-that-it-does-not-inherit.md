@@ -6,10 +6,4 @@
 
 **Cause.** `InheritedEpochs` compared the table with the parent's last delivery.
 
-**Fix.** It reads N from the fork's first epoch. If the parent has delivered N or later, it looks for the last epoch before N that had records for the output.
-
-**Test.** `RewindIT.aForkStopsJustIfItInheritsAnEpochThatItsTableHasLost`, as `remade`. As `inherited`, it shows that a real loss still stops the fork.
-
-**What is left,** from reading the code. If the parent has delivered N or later, a lost epoch before N that has since been collected goes unnoticed. If the fork's first epoch is collected before its first row, N is unknown, and the fork stops as it did before.
-
-**Cost.** Where a table is behind, a read of the fork's manifest and of the snapshots of the epochs in between.
+**What was tried, and undone.** Commit 7b0fb8f0 looked for the parent's last epoch before N that had records for the output. The next tester showed three silent losses: behind a gap in the captures, behind an expired epoch, and in a fork of a fork. A needless stop is the lesser harm, so this is open, with [a case](../../faults/known/tables/fork-into-a-copy-of-the-database-stops.sh).

@@ -6,8 +6,5 @@
 
 **Cause.** Any `lost-until` turned `InheritedEpochs` off.
 
-**Fix.** Only a value that differs from the ancestor's accepts a later loss.
-
-**Test.** `RewindIT.aForkStopsJustIfItInheritsAnEpochThatItsTableHasLost`, as `excused`.
-
-**Cost.** If the parent had `lost-until=1`, the fork needs 2, which also excuses the loss of its own epoch 2.
+**Open.** A fix that heeded only a changed value was undone with [the rest of its change](fork-stops-for-epochs-that-it-does-not-inherit.md). The last tester showed two more gaps, for which no fix was tried.
+The inherited value also [excuses the fork's own first epochs](../../faults/known/tables/inherited-lost-until-excuses-a-forks-own-epochs.sh), so a fork should drop it. And a parent that [has no epoch left in the table](../../faults/known/tables/second-fork-misses-the-loss-of-the-first.sh) is passed over.

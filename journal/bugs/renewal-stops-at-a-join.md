@@ -11,3 +11,5 @@
 **A mend of that failed too.** The join sent its results only when the row's rounded deadline moved, which is once a second. The count then took 19 s. But with a second join in its place, the job had not finished after 50 s, and had restarted twice for slow records. A join sorts all of a key's rows to renew one, so a round of renewals probably takes longer than the second until the next.
 
 **What a fix needs.** A join must renew a row without going through the key's others. It should also pass a renewal on only when the later copy is near its end, which takes one more stored time for each row. Neither was tried, since both change stored state.
+
+The last tester, a model, showed that [a correlated `EXISTS`](../../faults/known/tables/exists-over-a-distinct-forgets-its-answer.sh) loses rows too, probably for the same reason.

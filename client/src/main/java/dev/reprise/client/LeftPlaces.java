@@ -32,8 +32,18 @@ import org.jspecify.annotations.Nullable;
 record LeftPlaces(List<String> urls, @Nullable List<Reached> reached) {
   record Reached(String input, String partition, long records) {}
 
+  /** Stands for all partitions, and for the followed files that have left their folders too. */
+  private static final List<String> EVERYTHING = List.of("", "");
+
+  /** How far a pipeline has read, in each partition and in all. */
+  static Map<List<String>, Long> progress(History history) {
+    Map<List<String>, Long> read = lines(history.committed().plan(), history.snapshots());
+    read.put(EVERYTHING, history.sourceRecords());
+    return read;
+  }
+
   /** How many records have been read, by input and partition. */
-  static Map<List<String>, Long> lines(Plan plan, List<TaskSnapshot> snapshots) {
+  private static Map<List<String>, Long> lines(Plan plan, List<TaskSnapshot> snapshots) {
     Map<List<String>, Long> lines = new HashMap<>();
     for (TaskSnapshot task : snapshots) {
       for (Position at : task.positions()) {
@@ -44,35 +54,6 @@ record LeftPlaces(List<String> urls, @Nullable List<Reached> reached) {
       }
     }
     return lines;
-  }
-
-  /**
-   * How far a pipeline has read, or null while it owes records of followed files that were read
-   * before it went back. Positions can't show that, as they lose a file that leaves its folder.
-   */
-  static @Nullable Map<List<String>, Long> progress(Store store, History history)
-      throws IOException {
-    Epoch copy =
-        history.epochs().reversed().stream().filter(Epoch::isRestored).findFirst().orElse(null);
-    return copy != null && history.sourceRecords() < owedAfter(copy, store, history)
-        ? null
-        : lines(history.committed().plan(), history.snapshots());
-  }
-
-  private static long owedAfter(Epoch copy, Store store, History history) throws IOException {
-    try {
-      var snapshots = new Manifest(store, history.version().submission().name()).snapshots(copy);
-      Map<List<String>, Long> owed = lines(history.version(copy.attempt()).plan(), snapshots);
-      for (TaskSnapshot task : snapshots) {
-        task.readAgain().stream()
-            .filter(file -> !file.saysMendable())
-            .forEach(
-                file -> owed.merge(List.of(task.operator(), file.name()), file.lines(), Math::max));
-      }
-      return owed.values().stream().mapToLong(Long::longValue).sum();
-    } catch (NoSuchFileException _) {
-      return 0;
-    }
   }
 
   /** What the epoch before a step back shows, while it lasts. */
@@ -122,7 +103,13 @@ record LeftPlaces(List<String> urls, @Nullable List<Reached> reached) {
     for (long number = history.lastEpoch(); number < now.lastEpoch(); number++) {
       Epoch before = now.epoch(number).orElse(null);
       if (before != null && now.epoch(number + 1).filter(StartingPoint::isCopy).isPresent()) {
-        new LeftPlaces(left, after(before, store, now).reached).write(store, note);
+        List<Reached> shown = after(before, store, now).reached;
+        if (shown != null) {
+          List<Reached> reached = new ArrayList<>(shown);
+          reached.add(
+              new Reached(EVERYTHING.getFirst(), EVERYTHING.getLast(), history.sourceRecords()));
+          new LeftPlaces(left, reached).write(store, note);
+        }
         break;
       }
     }
@@ -140,7 +127,7 @@ record LeftPlaces(List<String> urls, @Nullable List<Reached> reached) {
   }
 
   /** Those of a pipeline's that have records beyond these. Earlier releases left no notes. */
-  static OutputPlaces aheadOf(@Nullable Map<List<String>, Long> read, Store store, History history)
+  static OutputPlaces aheadOf(Map<List<String>, Long> read, Store store, History history)
       throws IOException {
     List<LeftPlaces> all = new ArrayList<>();
     String notes = Layout.left(history.version().submission().name());
@@ -162,7 +149,7 @@ record LeftPlaces(List<String> urls, @Nullable List<Reached> reached) {
     return new OutputPlaces(
         history,
         all.stream()
-            .filter(it -> read == null || it.isAheadOf(read))
+            .filter(it -> it.isAheadOf(read))
             .flatMap(it -> it.urls.stream())
             .collect(toSet()));
   }

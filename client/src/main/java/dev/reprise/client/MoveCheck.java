@@ -25,14 +25,12 @@ record MoveCheck(
     History history = new Manifest(store, pipeline).read();
     // Redirected epochs take their records along, so the output is not as far as the pipeline.
     boolean lags = redirected.stream().anyMatch(it -> history.published(it) < history.lastEpoch());
-    Map<List<String>, Long> reached = lags ? Map.of() : LeftPlaces.progress(store, history);
+    Map<List<String>, Long> reached = lags ? Map.of() : LeftPlaces.progress(history);
     List<OutputPlaces> ahead =
         new ArrayList<>(List.of(LeftPlaces.aheadOf(reached, store, history)));
     for (OutputPlaces relative : OutputPlaces.ofRelatives(store, inputs, history)) {
       History its = relative.history();
-      if (!its.ended()
-          || reached == null
-          || !covers(reached, LeftPlaces.lines(its.committed().plan(), its.snapshots()))) {
+      if (!its.ended() || !covers(reached, LeftPlaces.progress(its))) {
         ahead.add(relative);
       }
       ahead.add(LeftPlaces.aheadOf(reached, store, its));
@@ -46,10 +44,7 @@ record MoveCheck(
   /** For a fork that carries on from the pipeline, and so is no further than that was. */
   void refuseLeftPlaces(Store store, MarkSurvey.Reader marks, History history) throws IOException {
     refuseMovesTo(
-        LeftPlaces.aheadOf(LeftPlaces.progress(store, history), store, history),
-        store,
-        marks,
-        history);
+        LeftPlaces.aheadOf(LeftPlaces.progress(history), store, history), store, marks, history);
   }
 
   private void refuseMovesTo(

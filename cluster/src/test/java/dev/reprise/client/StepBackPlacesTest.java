@@ -1,7 +1,6 @@
 package dev.reprise.client;
 
 import static dev.reprise.fixtures.Await.eventually;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.cluster.node.Node;
@@ -162,17 +161,5 @@ class StepBackPlacesTest {
     Files.move(archived, dir.resolve("in/a.jsonl"));
     eventually("the fork to catch up", () -> new Manifest(store, "q").read().sourceRecords() == 1);
     client.upgrade("q", over);
-  }
-
-  @Test
-  void aForkIsNotBehindByFilesThatHadLeftBeforeItBegan() throws Exception {
-    Files.delete(dir.resolve("in/a.jsonl"));
-    eventually("the file to be missed", () -> history().departedRecords() == 1);
-    client.cancel("p");
-    client.fork("p", "q", toNewPlace(0, false));
-
-    client.upgrade("q", Upgrade.of(null, Map.of(), Map.of("out", dir + "/old")));
-
-    assertThat(client.running("q").outputs()).containsEntry("out", dir + "/old");
   }
 }

@@ -430,46 +430,6 @@ class RewindIT {
     rig.client.cancel("wary");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"remade", "inherited", "excused"})
-  void aForkStopsJustIfItInheritsAnEpochThatItsTableHasLost(String name) throws Exception {
-    var copy = new Copy(name);
-    String url =
-        "o=postgres://127.0.0.1:%d/postgres/%s?user=postgres".formatted(server.port(), name);
-    String own = " WHERE publisher LIKE '" + name + "-%'";
-    boolean excused = name.equals("excused");
-    copy.submit(Copy.FOLLOWED, copy.table(), "--out", url + (excused ? "&lost-until=1" : ""));
-    long[] epochs = new long[3];
-    for (int n = 1; n <= 3; n++) {
-      copy.write("f" + n, n);
-      copy.await(IntStream.rangeClosed(1, n).mapToObj(String::valueOf).toArray(String[]::new));
-      epochs[n - 1] =
-          Long.parseLong(server.sql("SELECT max(epoch) FROM reprise_epochs" + own).getFirst());
-    }
-    long next = rig.client.stop(name).epoch() + 1;
-    run("cancel", name).orThrow();
-    server.sql("DELETE FROM " + name + " WHERE n > 1");
-    server.sql("UPDATE reprise_epochs SET epoch = " + epochs[0] + own);
-
-    String fork = name + "2";
-    long from = excused ? next : epochs[name.equals("remade") ? 1 : 2];
-    run("fork", name, fork, "--from-epoch", from, "--republish", "--tables", "keep").orThrow();
-    copy.write("f4", 4);
-    Rig.eventually(() ->
-        server.sql("TABLE " + name).size() > 1
-            || String.valueOf(rig.client.status(fork).problem()).contains("had confirmed"));
-    if (name.equals("remade")) {
-      assertThat(server.sql("TABLE " + name)).hasSizeGreaterThan(1);
-      copy.await("1", "2", "3", "4");
-    } else {
-      assertThat(server.sql("TABLE " + name)).containsExactly("1");
-      run("upgrade", fork, "--out", url + "&lost-until=" + (excused ? 2 : 1), "--redirect", "o")
-          .orThrow();
-      Rig.eventually(() -> server.sql("TABLE " + name).contains("4"));
-    }
-    rig.client.cancel(fork);
-  }
-
   @Test
   void noRowIsTakenBackWhoseHalfReadArchiveHasGone() throws Exception {
     var copy = new Copy("packed");
