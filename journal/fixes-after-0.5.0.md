@@ -112,7 +112,7 @@ The opening testers had stopped after 30 to 55 minutes. One failure of `FamilyPl
 
 ## The fourth landing
 
-**Landed.** Of the 33 bugs that were open, these are mended: a stalled rewind of exactly-once output, the revived secret, `apply` of a lost pipeline, a repair's rounded keys, tombstones and withheld deletions, the trace of an added row, a snapshot's moved row, the subquery of two rows, a top's expiry, `ROW_NUMBER` in `HAVING`, Parquet's nested fields, and `raw`.
+**Landed.** Of the bugs that were open, these are mended: a stalled rewind of exactly-once output, the revived secret, `apply` of a lost pipeline, a repair's rounded keys, tombstones and withheld deletions, the trace of an added row, a snapshot's moved row, the subquery of two rows, a top's expiry, `ROW_NUMBER` in `HAVING`, Parquet's nested fields, and `raw`.
 Oversized Kafka records, CSV's titles, backlogs of changes, slow requests and the chain on a slow link are mended in part. Most of the testers' finds are mended too.
 
 **Testers,** all models.
@@ -125,8 +125,42 @@ Oversized Kafka records, CSV's titles, backlogs of changes, slow requests and th
 | Fixes to the core | 4 of class D, two caused by the fixes |
 | Fixes to SQL | 6, five caused by the fixes |
 | Fixes to restores and repairs | 7, 6 of class A, four caused by the fixes |
-@TESTERS@
+| The mends to SQL and places | 6, four caused by the mends |
+| The mends to tables, trials and rewinds | 8, four caused by the mends |
+| The release's check of promises | 1 of class A, and a changed exit code |
+| The mends of those finds | 6 of class A, four caused by the mends, which were then undone |
+
+That is 73, so the testers have not run dry. The first three worked for an hour. Those of the batches worked for 13 to 27 minutes, and not 30.
 
 **Undone.** Holding large logs back after an abort starved a wide store. Aborting a bounded job's logs made gaps. Finding keys that a table trims deleted other writers' rows.
+Renewing through joins slowed a plain job to 900 records a second. A value for an own aggregate of no rows made `upgrade` refuse old scripts. The limit on a Kafka message outlasted the topic's.
+Two mends of needless stops, for forks and for archived files, let losses and doubles through. Each of these bugs is open again, and its file has the attempt.
 
-@RUNS@
+**The release's checks.** None of the long ones ran on the last commit, since mends and undoings went on beside them.
+
+| Check | Commit | Result |
+|---|---|---|
+| The 204 scripts of this round's bugs | 6ddd33b0 | 202 were right. The overwritten file shows its bug. One could not start Kafka, and was right on f96ffe40. All 204 controls passed. |
+| The same, without controls | 4e11834c | 202 were right. `refused-apply-stops-the-pipeline` once saw no output for 20 s from a running pipeline, on an overloaded machine. It passed 52 more runs, and the cause is not known. |
+| The 336 scripts of earlier bugs | 6ddd33b0 | 328 were right. Two showed the harm of Kafka's limit, and were right once that was undone. One is the bug of timers. Three fail as in the third landing, since a redirect vouches for no files. One lacked its libraries. `slow-cache-disk-holds-commits` failed among eight scripts on six cores, and passed alone. |
+| The check of promises, by an independent model | 83491b3a with seed 61; 9e305b6c and f96ffe40 with 62 | Each of 31 scenarios held once, but only four ran with both seeds. Three of 36 runs failed: for [the exit code](bugs/dry-run-changed-its-exit-code.md), for a `find` that gave the newer of two equal lines, and for a promise that was not exercised. None lost or doubled data. |
+| `faults/run --round 0,1,2,3` | 83491b3a | Every promise held, with 88 faults. The other 20 rounds last ran in the second and third landings. |
+| The traced round, and `faults/kafka/run faults --brokers 3 --seed 8` | 4e11834c | Both passed. |
+| `faults/run pressure` | 83491b3a | **It failed.** Seven scenarios passed, and [the two with a full store](bugs/full-store-misses-two-checks.md) each missed one check. |
+| Rolling 0.5.0 forward, back and forward, under faults | 6ddd33b0 | `tables` and `operators-kafka` held. `lakes` failed for files that came back two minutes before the first node left 0.5.0. In `sql-postgres` the output was exact, but the audit ran out of time at epoch 151 of 160, on shared cores where 0.5.0's took as long for 49. Neither was repeated. |
+| [The cost of the fixes](cost-of-the-fixes.md) | 4e11834c, 7d98f0b4 and 59ddfcdf | Nexmark takes about a fifth more CPU time. |
+| `./reprise demo` in a fresh clone | 6ddd33b0 | It passed. |
+| `.ci/run`, on shared cores | b698153d | Two tests failed, and both were wrong: [one of isolation](bugs/isolation-test-pauses-its-nodes.md), and a new one of `RewindIT` in which two files raced for a key. |
+
+The samples of 0.6.0 are added.
+
+**Checks that fell short.**
+
+- Most new integration tests ran one to five times, and not ten. Many tests of the first batch were never seen to fail.
+- No tester tried the mends to registry contexts, pseudonyms, the trace of an added row, `apply` of a lost pipeline, stalled rewinds, racing forks, a copy's note, Java trials or large accumulators. None tried the last two undoings, which restore files that testers had run.
+- The fence of a rewind and the new secret after a restore are not in the simulation.
+- For several open bugs no fix was tried, among them the worst, a key that several tasks write. Each file says so. Some files also name gaps that were only reasoned about, and have no case.
+- Five open bugs come from this round's own fixes: the purged fork's rows, the subquery's stop, slow writes, the slow chain, and trials of old Parquet scripts. So do three needless refusals of forks.
+- CSV's titles are still misread in silence under `ignore-parse-errors`.
+
+**Leads.** A plain `upgrade --out` takes no claim, so it may race a fork. With `--capture none`, a second `--apply` was once refused. One `stop` hung for 100 s on an overloaded machine.
