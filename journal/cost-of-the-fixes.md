@@ -1,10 +1,10 @@
 # What the fixes after 0.5.0 cost
 
-Release 0.5.0 (d0fe2a92) was timed against two commits with [the fixes](fixes-after-0.5.0.md): 4e11834c, and 7d98f0b4, which is 56 commits later. The commits after that, some of which change SQL and Kafka's output, were not timed. Nothing was profiled or tuned, so no cost is traced to a fix.
+Release 0.5.0 (d0fe2a92) was timed against two commits with [the fixes](fixes-after-0.5.0.md): 4e11834c, and 7d98f0b4, which is 56 commits later. Of 59ddfcdf, which has the last of them, only the join was timed. Nothing was profiled or tuned, so no cost is traced to a fix.
 
 - **Nexmark in SQL takes about 22% more CPU time,** by the geometric mean. Nine queries were slower in every run than in any of 0.5.0's.
 - **Five pipelines' throughput is within the noise.** Their medians are 3 to 7% lower.
-- **The join may be slower.** Its median is 27% lower, but from only two runs a side, as one run of each commit failed.
+- **The join may be slower.** On a quiet host its median was 3% higher at 4e11834c and 16% lower at 59ddfcdf, both within 0.5.0's range.
 - **Peak memory is 11% higher for topn, and 19% for the join.**
 
 ## Method
@@ -56,7 +56,7 @@ Figures are again events for each CPU-second.
 
 The geometric mean of the ratios is 0.91. Only the join's median is outside 0.5.0's range. It was also 11% slower in the second round, when the other five were all faster.
 
-**The cause of the join's two failures is not known.** Both times `bench/run` exited with an error, before the output was checked, and only the end of the stack trace was kept. They were the two runs that waited longest for the host. They were not repeated.
+**The cause of the join's two failures is not known.** Both times `bench/run` exited with an error, before the output was checked, and only the end of the stack trace was kept. They were the two runs that waited longest for the host. On a quiet host, all six later runs passed.
 
 Peak memory is in MiB.
 
@@ -70,6 +70,15 @@ Peak memory is in MiB.
 | join | failed; 2,395; 2,437 | 2,416 | 2,846; 2,887; failed | 2,866 | 1.19 |
 
 The geometric mean of the ratios is 1.05.
+
+## The join at 59ddfcdf
+
+It ran alone, at a scale of 0.3, and no run waited 3 s for the host. Every output was right, with no gaps.
+
+| Figure | 0.5.0 | With the fixes | Ratio of medians |
+|---|---|---|---|
+| Events for each CPU-second | 198,597; 270,709; 255,754 | 216,076; 197,109; 219,106 | 0.84 |
+| Peak memory, MiB | 2,364; 2,081; 2,100 | 2,506; 2,434; 2,497 | 1.19 |
 
 ## Nexmark at 7d98f0b4
 
