@@ -54,7 +54,7 @@ public record TableCall(
    * What a node found.
    *
    * @param keyed whether the output's records replace one another. If not, nothing was done
-   * @param others as {@link KeyedPlace#read} gives it
+   * @param others as {@code KeyedPlace.read} gives it
    * @param keys how many differed from what they were
    */
   public record Answer(boolean keyed, String others, long keys) {}

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an output's place held once it had an epoch, as a backup keeps it.
  *
- * @param pipeline its {@link Submission#uniqueName}
+ * @param pipeline its unique name
  * @param commitMillis the epoch's, which tells it from that of another history; 0 for epoch 0
  * @param others as {@link KeyedPlace#read} gave it
  * @param copied what was read from the place, as {@link KeyValue}s
