@@ -152,7 +152,8 @@ Two mends of needless stops, for forks and for archived files, let losses and do
 | `./reprise demo` in a fresh clone | 6ddd33b0 | It passed. |
 | `.ci/run`, on shared cores | b698153d | Two tests failed, and both were wrong: [one of isolation](bugs/isolation-test-pauses-its-nodes.md), and a new one of `RewindIT` in which two files raced for a key. |
 
-The samples of 0.6.0 are added.
+`.ci/run` passed on 59ddfcdf, with 24 minutes of tests, and the 41 known cases that it had time for showed their bugs. Later commits change only documents and two comments.
+A broken link in a comment had kept the release archive from building. With that mended, the archive from a fresh clone ran the demo and a query outside the checkout. The samples of 0.6.0 are added.
 
 **Checks that fell short.**
 
