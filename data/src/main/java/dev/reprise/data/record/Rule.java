@@ -80,7 +80,7 @@ public enum Rule {
   HIDDEN_CHANGES(6);
 
   /** The version of this release's rules. It is 4 for 0.4.0, 3 for 0.3.0, and 0 before that. */
-  public static final int CURRENT = 6;
+  public static final int CURRENT = 7;
 
   private final int since;
 
