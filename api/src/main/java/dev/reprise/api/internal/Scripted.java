@@ -50,6 +50,11 @@ public interface Scripted {
 
   List<Part> parts();
 
+  /** Which of the {@link PlanRule}s it was compiled by. */
+  default int planVersion() {
+    return PlanRule.FIRST;
+  }
+
   /**
    * Each part's, by its {@link Part#id}. A script of release 0.5.0 has none. That release runs
    * later scripts too, so only a method that it never calls may use a class that it lacks.

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.InsertPlan;
 import dev.reprise.sql.plan.SqlSession;
 import dev.reprise.sql.plan.functions.FunctionCatalog;
@@ -23,8 +24,14 @@ public final class SqlCompiler {
    * output {@code result}.
    */
   public static CompiledScript compile(String script, Path jar) throws IOException {
+    return compile(script, jar, PlanRule.CURRENT);
+  }
+
+  /** Compiles a script by the rules of a plan version, unless the script sets another. */
+  public static CompiledScript compile(String script, Path jar, int planVersion)
+      throws IOException {
     try (var functions = new FunctionCatalog()) {
-      var session = new SqlSession(functions);
+      var session = new SqlSession(functions, planVersion);
       List<InsertPlan> inserts = new ArrayList<>();
       for (Statement statement : ScriptParser.parse(script)) {
         List<InsertPlan> planned = session.take(statement);

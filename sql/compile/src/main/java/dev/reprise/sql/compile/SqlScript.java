@@ -1,6 +1,7 @@
 package dev.reprise.sql.compile;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.internal.PlanRule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
@@ -34,10 +35,15 @@ public record SqlScript(Class<? extends PipelineDefinition> type)
   }
 
   public static SqlScript of(String text) {
+    return of(text, PlanRule.CURRENT);
+  }
+
+  /** Compiles a script by the rules of a plan version, unless the script sets another. */
+  public static SqlScript of(String text, int planVersion) {
     try {
       Path jar = Files.createTempFile("reprise-script-", ".jar");
       jar.toFile().deleteOnExit();
-      SqlCompiler.compile(text, jar);
+      SqlCompiler.compile(text, jar, planVersion);
       var loader =
           new URLClassLoader(new URL[] {jar.toUri().toURL()}, SqlScript.class.getClassLoader());
       try (var zip = FileSystems.newFileSystem(jar)) {

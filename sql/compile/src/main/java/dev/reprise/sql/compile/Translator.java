@@ -601,6 +601,10 @@ final class Translator implements Translation {
           private void build(Pipeline pipeline) {
     %s  }
 
+      public int planVersion() {
+        return %d;
+      }
+
       public List<Scripted.Part> parts() {
         return List.of(%s);
       }
@@ -650,6 +654,7 @@ final class Translator implements Translation {
         .formatted(
             imports,
             String.join("", statements),
+            settings.planVersion(),
             outline.partsCode(),
             outline.basesCode(),
             JavaSource.list(correctRetractions),

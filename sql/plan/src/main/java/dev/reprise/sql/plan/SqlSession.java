@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.catalog.LikeMerger;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
@@ -29,9 +30,17 @@ public final class SqlSession {
   private final Map<String, Table> tables = new TreeMap<>();
   private final Set<String> views = new TreeSet<>();
   private final List<Statement.Setting> settings = new ArrayList<>();
+  private int planVersion;
+  private boolean hasPlanned;
 
   public SqlSession(FunctionCatalog functions) {
+    this(functions, PlanRule.CURRENT);
+  }
+
+  /** Begins a script that has this plan version, unless it sets another. */
+  public SqlSession(FunctionCatalog functions, int planVersion) {
     this.functions = functions;
+    this.planVersion = planVersion;
     this.planner = new QueryPlanner(functions);
   }
 
@@ -40,6 +49,12 @@ public final class SqlSession {
    * changes nothing.
    */
   public List<InsertPlan> take(Statement statement) {
+    List<InsertPlan> planned = plan(statement);
+    hasPlanned |= !planned.isEmpty() || !tables.isEmpty() || !views.isEmpty();
+    return planned;
+  }
+
+  private List<InsertPlan> plan(Statement statement) {
     return statement
         .place()
         .blame(() ->
@@ -96,14 +111,26 @@ public final class SqlSession {
       case Statement.CreateFunction it -> functions.create(it);
       case Statement.AddJar it -> functions.addJar(it.path());
       case Statement.Drop it -> drop(it);
-      case Statement.Setting it -> {
-        var _ = ScriptSettings.of(List.of(it)); // Refuses it now, if it is not supported.
-        settings.add(it);
-      }
+      case Statement.Setting it -> set(it);
       case Statement.Reset it ->
           settings.removeIf(setting -> it.key() == null || setting.key().equals(it.key()));
       default -> {}
     }
+  }
+
+  private void set(Statement.Setting setting) {
+    int asked = ScriptSettings.of(List.of(setting), planVersion).planVersion();
+    if (setting.key().equals(ScriptSettings.PLAN_VERSION) && hasPlanned) {
+      throw new SqlRefused(
+          setting.place(),
+          "set '%s' before the first table, view or query".formatted(ScriptSettings.PLAN_VERSION));
+    }
+    planVersion = asked;
+    settings.add(setting);
+  }
+
+  private ScriptSettings settings() {
+    return ScriptSettings.of(settings, planVersion);
   }
 
   private void drop(Statement.Drop drop) {
@@ -143,11 +170,10 @@ public final class SqlSession {
         definition.query() == null ? null : filling(definition, definition.query());
     Table table = filling == null ? new TableBinder(definition, planner).bind() : filling.target();
     if (table.changes() == Table.Changes.UPSERTS) {
-      var _ = TableBinder.rows(table, ScriptSettings.of(settings)); // Refuses it if it has no key.
+      var _ = TableBinder.rows(table, settings()); // Refuses it if it has no key.
     }
     planner.addTable(
-        table.name(),
-        hinted -> TableBinder.rows(table.withOptions(hinted), ScriptSettings.of(settings)));
+        table.name(), hinted -> TableBinder.rows(table.withOptions(hinted), settings()));
     tables.put(table.name(), table);
     return filling == null ? List.of() : List.of(filling);
   }
@@ -181,11 +207,7 @@ public final class SqlSession {
             null,
             null);
     return InsertPlan.of(
-        place,
-        new TableBinder(whole, planner).bind(),
-        List.of(),
-        rows,
-        ScriptSettings.of(settings));
+        place, new TableBinder(whole, planner).bind(), List.of(), rows, settings());
   }
 
   private InsertPlan insert(Statement.InsertClause insert) {
@@ -195,7 +217,7 @@ public final class SqlSession {
         target,
         insert.columns(),
         planner.plan(insert.query(), target.name()),
-        ScriptSettings.of(settings));
+        settings());
   }
 
   private Table table(Statement.Name name) {

@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.catalog;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.Statement;
 import java.time.DateTimeException;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeatsChanges null unless it was set
  * @param parallelism zero unless it was set
  * @param epoch zero unless a checkpoint interval was set
+ * @param planVersion the same in all of a script's statements
  */
 public record ScriptSettings(
     ZoneId zone,
@@ -24,11 +26,19 @@ public record ScriptSettings(
     @Nullable Boolean repeatsChanges,
     boolean dropsNulls,
     int parallelism,
-    Duration epoch) {
+    Duration epoch,
+    int planVersion) {
+  public static final String PLAN_VERSION = "reprise.plan-version";
   private static final String ZONE = "table.local-time-zone";
   private static final String REPEATS = "table.exec.source.cdc-events-duplicate";
 
-  public static ScriptSettings of(List<Statement.Setting> settings) {
+  /** Whether the script's plan version has a rule. */
+  public boolean follows(PlanRule rule) {
+    return rule.isIn(planVersion);
+  }
+
+  /** Reads the settings of a script that has this plan version, unless it sets another. */
+  public static ScriptSettings of(List<Statement.Setting> settings, int planVersion) {
     var options = new TableOptions(Place.UNKNOWN, settings);
     options.oneOf("execution.runtime-mode", "streaming");
     options.oneOf("table.sql-dialect", "default");
@@ -65,9 +75,20 @@ public record ScriptSettings(
             options.get(REPEATS) == null ? null : options.flag(REPEATS),
             options.oneOf("table.exec.sink.not-null-enforcer", "ERROR", "DROP").equals("DROP"),
             Math.clamp(options.number("parallelism.default", 0), 0, Integer.MAX_VALUE),
-            options.duration("execution.checkpointing.interval"));
+            options.duration("execution.checkpointing.interval"),
+            planVersion(options, planVersion));
     options.refuseTheRest();
     return chosen;
+  }
+
+  private static int planVersion(TableOptions options, int fallback) {
+    long version = options.number(PLAN_VERSION, fallback);
+    if (version < PlanRule.FIRST || version > PlanRule.CURRENT) {
+      throw options.refusal(
+          PLAN_VERSION,
+          "must be from %d to %d, not %d".formatted(PlanRule.FIRST, PlanRule.CURRENT, version));
+    }
+    return (int) version;
   }
 
   /** UTC unless it is set, so that a script means the same on every machine. */
