@@ -364,7 +364,7 @@ final class Translator implements Translation {
     correctRetractions.add(name);
     return flow(
             untimed.row(),
-            "Changelogs.acrossFolders(%s, %s, r -> %s, r -> %s, %s).map(%s, r -> %s)"
+            "FolderChanges.acrossFolders(%s, %s, r -> %s, r -> %s, %s).map(%s, r -> %s)"
                 .formatted(
                     RowKey.keyBy(changes, step.key()),
                     name,

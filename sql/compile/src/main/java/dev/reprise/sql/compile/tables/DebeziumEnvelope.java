@@ -112,7 +112,7 @@ final class DebeziumEnvelope {
    */
   JavaValue time(String record) {
     return JavaValue.nullable(
-        "Truths.<Long>orElse(%s, () -> Truths.<Long>orElse(%s, () -> \"r\".equals(%s) ? Long.valueOf(Changelogs.UNTIMED_SNAPSHOT) : null))"
+        "Truths.<Long>orElse(%s, () -> Truths.<Long>orElse(%s, () -> \"r\".equals(%s) ? Long.valueOf(FolderChanges.UNTIMED_SNAPSHOT) : null))"
             .formatted(get(record, "ts_ms"), get(record, "source.ts_ms"), get(record, "op")),
         SqlTypes.of(SqlTypeName.BIGINT));
   }
