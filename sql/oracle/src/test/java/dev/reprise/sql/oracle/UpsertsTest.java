@@ -13,11 +13,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UpsertsTest {
   record Change(String key, int value, int weight) implements Weighted<Change> {
+    static final AtomicInteger COMPARISONS = new AtomicInteger();
+
+    @Override
+    public boolean equals(Object other) {
+      COMPARISONS.incrementAndGet();
+      return other instanceof Change it && toString().equals(it.toString());
+    }
+
+    @Override
+    public int hashCode() {
+      return toString().hashCode();
+    }
+
     @Override
     public Change withWeight(int newWeight) {
       return new Change(key, value, newWeight);
@@ -62,5 +76,59 @@ class UpsertsTest {
           .forEach(it -> table.compute(it.key, (_, _) -> it.weight > 0 ? it.value : null));
     }
     assertThat(table).isNotEmpty().isEqualTo(live);
+  }
+
+  /** The key's rows swell and dwindle, with many copies of each. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNewestOfAKeysLiveRowsIsItsLast(boolean retractions) {
+    Random random = new Random(1);
+    List<Integer> live = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
+    List<Change> expected = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      boolean adds = live.isEmpty() || random.nextInt(10) < (i % 500 < 200 ? 7 : 2);
+      Integer value = adds ? random.nextInt(30) : live.get(random.nextInt(live.size()));
+      Integer shown = live.isEmpty() ? null : live.getLast();
+      var _ = adds ? live.add(value) : live.remove(value);
+      changes.add(new Change("k", value, adds ? 1 : -1));
+      if (adds || retractions || live.isEmpty()) {
+        expected.add(changes.getLast());
+      }
+      if (!adds && !live.isEmpty() && (retractions || !live.getLast().equals(shown))) {
+        if (retractions) {
+          expected.add(new Change("k", live.getLast(), -1));
+        }
+        expected.add(new Change("k", live.getLast(), 1));
+      }
+    }
+    assertThat(written(changes, retractions)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetractionIsNotComparedWithEachOfItsKeysRows(boolean retractions) {
+    int rows = 2000;
+    List<Change> changes = new ArrayList<>();
+    for (int i = 0; i < 2 * rows; i++) {
+      changes.add(i < rows ? new Change("k", i, 1) : new Change("k", 2 * rows - 1 - i, -1));
+    }
+    Change.COMPARISONS.set(0);
+    assertThat(written(changes, retractions).getLast()).isEqualTo(new Change("k", 0, -1));
+    assertThat(Change.COMPARISONS).hasValueLessThan(20 * rows);
+  }
+
+  private static List<Change> written(List<Change> changes, boolean retractions) {
+    PipelineDefinition definition =
+        pipeline -> {
+          var keyed = pipeline.read("in", Change.class).untimed().keyBy(Change::key);
+          (retractions
+                  ? Changelogs.endingWithLiveRows(keyed, "live", StateTtl.NONE, Change.class)
+                  : Changelogs.upserts(keyed, "upsert", StateTtl.NONE, Change.class))
+              .writeTo("out");
+        };
+    try (var test = TestPipeline.of(() -> definition)) {
+      return test.send("in", 0, changes).finish().output("out", Change.class);
+    }
   }
 }

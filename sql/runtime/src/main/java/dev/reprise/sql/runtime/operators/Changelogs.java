@@ -2,10 +2,7 @@ package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
-import dev.reprise.api.ListState;
-import dev.reprise.api.StateField;
 import dev.reprise.sql.runtime.Weighted;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Converts between retractions, which repeat the old row, and upserts, which only name its key. */
@@ -48,10 +45,10 @@ public final class Changelogs {
    */
   public static <K, R extends Weighted<R>> Flow<R> upserts(
       KeyedFlow<K, R> changes, String name, StateTtl ttl, Class<R> type) {
-    StateField<ListState<R>> hidden = StateField.list("hidden", type);
+    LiveRows<R> hidden = new LiveRows<>("hidden", type);
     return ttl.process(
         changes,
-        List.of(hidden),
+        hidden.fields(),
         name,
         type,
         type,
@@ -63,7 +60,7 @@ public final class Changelogs {
           R shown = state.get();
           if (row.weight() > 0) {
             if (shown != null) {
-              state.get(hidden).add(shown);
+              hidden.add(state, shown);
             }
             out.emit(state.set(row));
             return;
@@ -72,22 +69,15 @@ public final class Changelogs {
             out.emit(row); // The state has expired, but the table still has the row.
             return;
           }
-          ListState<R> older = state.get(hidden);
-          List<R> live = new ArrayList<>();
-          if (older.size() > 0) {
-            older.forEach(live::add);
-            older.clear();
-          }
-          live.add(shown);
-          live.remove(row.withWeight(1));
-          if (live.isEmpty()) {
-            state.remove();
-            out.emit(row);
+          R retracted = row.withWeight(1);
+          if (hidden.remove(state, retracted) || !retracted.equals(shown)) {
             return;
           }
-          R newest = live.removeLast();
-          live.forEach(older::add);
-          if (!newest.equals(shown)) {
+          R newest = hidden.removeLast(state);
+          if (newest == null) {
+            state.remove();
+            out.emit(row);
+          } else {
             out.emit(state.set(newest));
           }
         });
@@ -99,10 +89,10 @@ public final class Changelogs {
    */
   public static <K, R extends Weighted<R>> Flow<R> endingWithLiveRows(
       KeyedFlow<K, R> changes, String name, StateTtl ttl, Class<R> type) {
-    StateField<ListState<R>> field = StateField.list("live", type);
+    LiveRows<R> live = new LiveRows<>("live", type);
     return ttl.process(
         changes,
-        List.of(field),
+        live.fields(),
         name,
         type,
         type,
@@ -113,19 +103,16 @@ public final class Changelogs {
           }
           out.emit(row);
           if (row.weight() > 0) {
-            state.get(field).add(state.set(row));
+            live.add(state, state.set(row));
             return;
           }
-          List<R> live = new ArrayList<>();
-          state.get(field).forEach(live::add);
-          live.remove(row.withWeight(1));
-          state.get(field).clear();
-          live.forEach(state.get(field)::add);
-          if (live.isEmpty()) {
+          live.remove(state, row.withWeight(1));
+          R newest = live.last(state);
+          if (newest == null) {
             state.remove();
           } else {
-            out.emit(live.getLast().withWeight(-1));
-            out.emit(state.set(live.getLast()));
+            out.emit(newest.withWeight(-1));
+            out.emit(state.set(newest));
           }
         });
   }
