@@ -1,0 +1,127 @@
+package dev.reprise.client;
+
+import dev.reprise.runtime.planning.UpgradeCheck;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Refuses a new version that would misread the state from which it starts. */
+final class StateChecks {
+  private final UpgradePlan upgrade;
+  private final Submission submission;
+  private final Plan plan;
+  private final Replanning replanning;
+
+  StateChecks(UpgradePlan upgrade, Version next) {
+    this.upgrade = upgrade;
+    submission = next.submission();
+    plan = next.plan();
+    replanning = new Replanning(upgrade.current.submission(), upgrade.change.script());
+  }
+
+  /** A repair from the first epoch has none of the old code's state, so that may be of any kind. */
+  private boolean keepsOldState() {
+    return upgrade.repair == null || !upgrade.repair.isFromTheStart();
+  }
+
+  /** Compares the operators and the types of their state. */
+  void checkTypes() {
+    if (keepsOldState()) {
+      checkTypes(upgrade.start);
+    }
+    if (upgrade.repaired != null) {
+      checkTypes(upgrade.repaired);
+    }
+  }
+
+  private void checkTypes(StartingPoint start) {
+    Version was = start.version();
+    List<String> dropped = upgrade.dropped(start);
+    String refusal =
+        start.snapshots().isEmpty()
+            ? null
+            : UpgradeCheck.refusal(was, start.snapshots(), submission, plan, dropped);
+    if (refusal != null) {
+      // Otherwise the command's own URLs or parameters are to blame.
+      boolean replanned =
+          replanning.isOnlyCompiledAnew()
+              && UpgradeCheck.refusal(was, start.snapshots(), was.submission(), plan, dropped)
+                  != null;
+      throw new IllegalArgumentException(replanned ? replanning.ofOtherOperators() : refusal);
+    }
+  }
+
+  /** Has a node compare the zones of windows. The new code must be in the store. */
+  void checkZones() throws IOException {
+    if (upgrade.hasNewCode()) {
+      new ZoneSurvey(submission.code(), submission.parameters())
+          .check(upgrade.client, plan, keepsOldState() ? keptZones() : Map.of());
+    }
+  }
+
+  private Map<String, String> keptZones() throws IOException {
+    Version ran = upgrade.start.version();
+    Map<String, String> zones =
+        new ZoneSurvey(ran.submission().code(), ran.submission().parameters())
+            .ask(upgrade.client, ran.plan());
+    upgrade.dropped(upgrade.start).forEach(zones::remove);
+    return zones;
+  }
+
+  /** Runs both versions on captures, and compares their keys and totals. */
+  void checkMeanings() throws IOException {
+    if (keepsOldState() && !wasTriedByRepair() && !isSameCode()) {
+      compareOnCaptures();
+    }
+    if (upgrade.repaired != null
+        && !UpgradeCheck.meanTheSame(upgrade.inheritedParameters, submission.parameters())) {
+      CapturedMeanings.checkRepaired(
+          upgrade.store,
+          upgrade.history,
+          upgrade.repaired,
+          upgrade.job.jar(),
+          upgrade.inheritedParameters,
+          submission.parameters(),
+          plan,
+          upgrade.change.kept());
+    }
+  }
+
+  /** The trials take up to a minute, for which the pipeline would be stopped. */
+  private boolean wasTriedByRepair() {
+    return upgrade.repair != null
+        && upgrade.repair.state().tried()
+        && upgrade.change.parameters().isEmpty()
+        && upgrade.change.unset().isEmpty();
+  }
+
+  private boolean isSameCode() {
+    return UpgradeCheck.isSameCode(upgrade.start.version().submission(), submission)
+        || (upgrade.isGranted(upgrade.start)
+            && UpgradeCheck.isSameCode(upgrade.current.submission(), submission));
+  }
+
+  private void compareOnCaptures() throws IOException {
+    if (upgrade.start.snapshots().isEmpty()) {
+      return;
+    }
+    try {
+      CapturedMeanings.check(
+          upgrade.store,
+          upgrade.history,
+          upgrade.start,
+          upgrade.job.jar(),
+          submission.parameters(),
+          plan,
+          upgrade.change.kept(),
+          upgrade.repair != null);
+    } catch (IllegalArgumentException e) {
+      throw replanning.isOnlyCompiledAnew()
+          ? new IllegalArgumentException(replanning.explain(String.valueOf(e.getMessage())), e)
+          : e;
+    }
+  }
+}
