@@ -99,7 +99,7 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    code = PipelineFile.jarOf(code);
+    code = PipelineFile.jarOf(code, bundle);
     boolean changed = code != null || !answers.parameters.isEmpty();
     if (diff && !changed) {
       throw new IllegalArgumentException("--diff needs --code JAR or --set KEY=VALUE");

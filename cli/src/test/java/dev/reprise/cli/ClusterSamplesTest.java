@@ -3,6 +3,7 @@ package dev.reprise.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.client.CodeFiles;
 import dev.reprise.history.EpochRange;
 import dev.reprise.history.Trial;
 import dev.reprise.incident.audit.Auditor;
@@ -108,7 +109,14 @@ class ClusterSamplesTest {
   @Test
   void theScriptAsCompiledTodayGoesOnFromTheStoredState() throws Exception {
     String script = new String(store.read("shop.sql"), UTF_8);
-    var subject = Trial.Subject.of(SqlCompiler.compile(script, dir.resolve("shop.jar")).jar());
+    var subject =
+        Trial.Subject.of(
+            SqlCompiler.compile(
+                    script,
+                    dir.resolve("shop.jar"),
+                    CodeFiles.planVersionAfter(
+                        new Manifest(store, NAME).read().version().submission()))
+                .jar());
 
     Trial trial = Trial.run(store, NAME, subject, EpochRange.fromEpoch(2), null, Progress.NONE);
     assertThat(trial.toString()).startsWith("identical");

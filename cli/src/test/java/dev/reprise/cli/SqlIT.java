@@ -73,6 +73,27 @@ class SqlIT {
   }
 
   @Test
+  void anUpgradeKeepsThePlanVersionAndSaysHowToMoveOn() throws Exception {
+    String script =
+        """
+        CREATE TABLE orders (shop STRING) WITH ('connector' = 'filesystem', 'path' = 'orders', 'format' = 'json', 'source.monitor-interval' = '1s');
+        SELECT shop, COUNT(*) FROM orders GROUP BY shop
+        """;
+    String set = "SET 'reprise.plan-version' = '%d';";
+    Path file = Files.writeString(dir.resolve("p.sql"), set.formatted(1) + script);
+    shell.ok("cluster", "up", "--dir", "cluster", "--nodes", "1");
+    shell.ok("submit", "p.sql", "--name", "p", "--store", "cluster/store");
+
+    Files.writeString(file, script);
+    assertThat(shell.ok("upgrade", "p", "p.sql", "--store", "cluster/store").out())
+        .contains("keeps plan version 1", set.formatted(2));
+
+    Files.writeString(file, set.formatted(2) + script);
+    assertThat(shell.ok("upgrade", "p", "p.sql", "--store", "cluster/store").out())
+        .doesNotContain("plan version");
+  }
+
+  @Test
   void aKeysChangesAreReadInTheOrderOfTheirFiles() throws Exception {
     Path folder = Files.createDirectory(dir.resolve("t"));
     String change = "{\"op\":\"u\",\"before\":{\"k\":1},\"after\":{\"k\":1,\"n\":";

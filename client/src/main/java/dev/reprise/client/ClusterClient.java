@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.InputOrder;
 import dev.reprise.connect.source.FileRange;
@@ -656,6 +657,11 @@ public final class ClusterClient implements AutoCloseable {
                                   job.name(), jar.get(), name, url, awaited.contains(name))
                               .ask(this)
                               .partitions());
+      if (plan.scriptVersion() != null && overview().level() < PlanRule.FEATURE_LEVEL) {
+        throw new IllegalArgumentException(
+            "plan version %d needs feature level %d. Once every node runs this release, run `reprise level --raise %2$d`"
+                .formatted(plan.scriptVersion(), PlanRule.FEATURE_LEVEL));
+      }
       Map<String, String> limits = new TreeMap<>();
       Map<String, Plan.@Nullable Tenancy> tenancies = new TreeMap<>();
       for (var output : job.outputs().entrySet()) {

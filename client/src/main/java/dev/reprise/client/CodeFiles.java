@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Submission;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -33,13 +35,37 @@ public final class CodeFiles {
     return CodeFile.ofScript(script.getFileName().toString(), digest);
   }
 
-  /** What to tell the user if a pipeline's script is due to be compiled anew, or else null. */
+  /** The plan version by which to compile a script that is to take over a pipeline's state. */
+  public static int planVersionAfter(Submission running) {
+    CodeFile file = running.file();
+    return PlanRule.stored(file == null ? null : file.planVersion());
+  }
+
+  /** Which fixes a pipeline's script lacks, and how to get them. It is null if there are none. */
   public static @Nullable String adviceOn(Submission running) {
     CodeFile file = running.file();
-    return file == null || !file.dueToBeCompiled()
-        ? null
-        : "the script is due to be recompiled, since it lacks this release's fixes to SQL; run `reprise upgrade %s %s`"
-            .formatted(running.name(), file.name());
+    if (file == null || !file.isScript()) {
+      return null;
+    }
+    String upgrade = "`reprise upgrade %s %s`".formatted(running.name(), file.name());
+    List<String> advice = new ArrayList<>();
+    if (file.dueToBeCompiled()) {
+      advice.add(
+          "the script is due to be recompiled, since it lacks this release's fixes to SQL; run "
+              + upgrade);
+    }
+    int version = planVersionAfter(running);
+    if (version < PlanRule.CURRENT) {
+      advice.add(
+          "the script keeps plan version %d, and so lacks these fixes: %s. To get them, begin it with `SET 'reprise.plan-version' = '%d';` and run %s, at feature level %d or later"
+              .formatted(
+                  version,
+                  String.join("; ", PlanRule.lackedBy(version)),
+                  PlanRule.CURRENT,
+                  upgrade,
+                  PlanRule.FEATURE_LEVEL));
+    }
+    return advice.isEmpty() ? null : String.join(". Besides, ", advice);
   }
 
   /** It leaves out the times and order of the entries, and Maven's notes of the build. */

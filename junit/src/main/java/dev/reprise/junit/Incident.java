@@ -1,12 +1,14 @@
 package dev.reprise.junit;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.internal.Recompiler;
 import dev.reprise.effects.code.Reloaded;
 import dev.reprise.incident.keep.Approval;
 import dev.reprise.incident.keep.Transcript;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.EventId;
+import dev.reprise.replay.PlanVersions;
 import dev.reprise.replay.verify.EarlierCopies;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -113,7 +115,7 @@ public final class Incident {
    * test.
    */
   public Replayed replay(Class<? extends PipelineDefinition> definition) {
-    return run(definition, null);
+    return run(Recompiler.fitting(definition, () -> PlanVersions.of(bundle)), null);
   }
 
   /**

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.internal.PlanRule;
+import dev.reprise.api.internal.Recompiler;
 import dev.reprise.effects.code.Reloaded;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -152,7 +154,12 @@ public final class TestPipeline implements AutoCloseable {
    * @throws IllegalArgumentException if that would be refused
    */
   public TestPipeline upgrade(Supplier<PipelineDefinition> next, String... dropped) {
-    run().stepper().upgrade(Reloaded.of(next), List.of(dropped), kept);
+    Stepper running = run().stepper();
+    Class<? extends PipelineDefinition> given = next.get().getClass();
+    Class<? extends PipelineDefinition> fitting =
+        Recompiler.fitting(given, () -> PlanRule.stored(running.plan.scriptVersion()));
+    running.upgrade(
+        fitting.equals(given) ? Reloaded.of(next) : Reloaded.of(fitting), List.of(dropped), kept);
     kept = List.of();
     return this;
   }

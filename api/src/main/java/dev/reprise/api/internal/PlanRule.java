@@ -2,6 +2,7 @@ package dev.reprise.api.internal;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change in what a script means or stores. A script keeps the plan version with which its state
@@ -18,6 +19,9 @@ public enum PlanRule {
   /** The plan version of a new script. */
   public static final int CURRENT = 2;
 
+  /** The feature level from which a cluster can store a later plan version than the first. */
+  public static final int FEATURE_LEVEL = 7;
+
   private final int since;
   private final String effect;
 
@@ -29,6 +33,21 @@ public enum PlanRule {
   /** Whether that plan version has this rule. */
   public boolean isIn(int planVersion) {
     return planVersion >= since;
+  }
+
+  /** The plan version of a script that is submitted to a cluster at this feature level. */
+  public static int newestAt(int featureLevel) {
+    return featureLevel < FEATURE_LEVEL ? FIRST : CURRENT;
+  }
+
+  /** A plan version as it is stored: the first is left out, as earlier releases leave it. */
+  public static @Nullable Integer toStore(int planVersion) {
+    return planVersion == FIRST ? null : planVersion;
+  }
+
+  /** The plan version for which {@link #toStore} gave this. */
+  public static int stored(@Nullable Integer stored) {
+    return stored == null ? FIRST : stored;
   }
 
   /** What later plan versions do better than this one, in words for a user. */

@@ -79,7 +79,7 @@ public final class KeepCommand implements Callable<Integer> {
     Terminal.print(
         Keeper.keep(
             bundle,
-            PipelineFile.jarOf(code),
+            PipelineFile.jarOf(code, bundle),
             project,
             new Keeper.Options(name, pseudonyms, answers.file, parameters, script),
             new ProgressNotes()));

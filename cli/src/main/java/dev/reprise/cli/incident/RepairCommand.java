@@ -107,7 +107,7 @@ public final class RepairCommand extends PipelineCommand {
     }
     if (!history.ended() && range.in(history).first() > 1) {
       CapturedMeanings.check(
-          store, history, options.jar(), options.answers.read().parameters(), options.kept);
+          store, history, options.jar(history), options.answers.read().parameters(), options.kept);
     }
     String misreading = options.misreading(store, history, range.in(history).first(), true);
     if (misreading != null) {

@@ -65,9 +65,12 @@ final class SubjectOptions {
   private @Nullable PipelineFile compiled;
 
   /** The code is read only once, since a build may replace it while the command runs. */
-  private @Nullable PipelineFile compiled() throws IOException {
+  private @Nullable PipelineFile compiled(History history) throws IOException {
     if (compiled == null && code != null) {
-      compiled = PipelineFile.of(PipelineFile.isScript(code) ? code : copyOf(code));
+      compiled =
+          PipelineFile.of(
+              PipelineFile.isScript(code) ? code : copyOf(code),
+              CodeFiles.planVersionAfter(history.version().submission()));
     }
     return compiled;
   }
@@ -81,18 +84,18 @@ final class SubjectOptions {
     return Files.copy(jar, copy);
   }
 
-  @Nullable Path jar() throws IOException {
-    PipelineFile file = compiled();
+  @Nullable Path jar(History history) throws IOException {
+    PipelineFile file = compiled(history);
     return file == null ? null : file.jar();
   }
 
   Trial.Subject subject(History history) throws IOException {
-    return new Trial.Subject(jar(), answers.read(), null, urls(history));
+    return new Trial.Subject(jar(history), answers.read(), null, urls(history));
   }
 
   /** The same, with the name and digest of the jar or script that was given. */
   Trial.Subject subjectWithFile(History history) throws IOException {
-    PipelineFile file = compiled();
+    PipelineFile file = compiled(history);
     if (file == null) {
       return subject(history);
     }
@@ -107,7 +110,7 @@ final class SubjectOptions {
   GivenUrls urls(History history) throws IOException {
     GivenUrls own = scriptsUrls(history);
     Submission running = history.version().submission();
-    PipelineFile file = compiled();
+    PipelineFile file = compiled(history);
     var shapes = TableShapes.of(file == null ? running.file() : file.script(), running);
     return Urls.given(
         PipelineFile.overridden(own.inputs(), shapes.inputs(Pairs.of("--in", inputs))),
@@ -116,7 +119,7 @@ final class SubjectOptions {
 
   /** The very script that the pipeline runs keeps the other places that it was started with. */
   private GivenUrls scriptsUrls(History history) throws IOException {
-    PipelineFile file = compiled();
+    PipelineFile file = compiled(history);
     CodeFile script = file == null ? null : file.script();
     if (file == null || script == null) {
       return GivenUrls.NONE;
@@ -135,7 +138,7 @@ final class SubjectOptions {
       throws IOException {
     String why =
         CapturedMeanings.againstTrial(
-            store, history, epoch, jar(), answers.read().parameters(), kept, triesRecords);
+            store, history, epoch, jar(history), answers.read().parameters(), kept, triesRecords);
     return why == null
         ? null
         : "this code would misread the state that epoch %s starts from. Start before there was any, or add --keep-state as for an upgrade, which says: %s"

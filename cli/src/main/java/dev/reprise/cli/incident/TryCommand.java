@@ -98,7 +98,7 @@ public final class TryCommand extends PipelineCommand {
     var order =
         new TrialOrder(
             name,
-            options.jar() == null ? null : Files.readAllBytes(options.jar()),
+            options.jar(history) == null ? null : Files.readAllBytes(options.jar(history)),
             options.answers.file == null ? null : Files.readString(options.answers.file),
             options.answers.read().parameters(),
             range.in(history),

@@ -2,6 +2,7 @@ package dev.reprise.cli.operate;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Harmless;
@@ -92,13 +93,15 @@ final class Applier {
     }
   }
 
+  private record Source(Path file, int planVersion) {}
+
   private final Store store;
   private final ClusterClient client;
 
   /** Many pipelines may share a jar or a script. */
   private final Map<Path, CodeFile> digests = new ConcurrentHashMap<>();
 
-  private final Map<Path, PipelineFile> compiled = new HashMap<>();
+  private final Map<Source, PipelineFile> compiled = new HashMap<>();
 
   Applier(Store store, ClusterClient client) {
     this.store = store;
@@ -121,7 +124,7 @@ final class Applier {
     String name = wanted.name();
     try {
       Submission running = new Manifest(store, name).read().version().submission();
-      PipelineFile code = compile(wanted.code()).after(running, false);
+      PipelineFile code = compileAfter(running, wanted);
       var shapes = TableShapes.of(code.script(), running);
       var subject =
           new Trial.Subject(
@@ -161,7 +164,7 @@ final class Applier {
   Applied checked(Declaration wanted, Applied found) {
     try {
       if (found.action == Action.SUBMIT) {
-        var _ = compile(wanted.code());
+        var _ = compileAsNew(wanted);
       } else if (found.action == Action.CHANGE || found.action == Action.UNVERIFIED) {
         Upgrade change =
             upgradeFor(
@@ -242,18 +245,27 @@ final class Applier {
     }
   }
 
-  private PipelineFile compile(Path file) throws IOException {
-    PipelineFile code = compiled.get(file);
+  private PipelineFile compileAsNew(Declaration wanted) throws IOException {
+    return compile(wanted.code(), PlanRule.newestAt(client.overview().level()));
+  }
+
+  private PipelineFile compileAfter(Submission running, Declaration wanted) throws IOException {
+    return compile(wanted.code(), CodeFiles.planVersionAfter(running)).after(running, false);
+  }
+
+  private PipelineFile compile(Path file, int planVersion) throws IOException {
+    var source = new Source(file, PipelineFile.isScript(file) ? planVersion : PlanRule.CURRENT);
+    PipelineFile code = compiled.get(source);
     if (code == null) {
-      code = PipelineFile.of(file);
-      compiled.put(file, code);
+      code = PipelineFile.of(file, planVersion);
+      compiled.put(source, code);
       CheckCommand.warn(code.jar());
     }
     return code;
   }
 
   private void submit(Declaration wanted) throws IOException {
-    PipelineFile code = compile(wanted.code());
+    PipelineFile code = compileAsNew(wanted);
     client.submit(
         new Job(
             wanted.name(),
@@ -296,7 +308,7 @@ final class Applier {
   private @Nullable Upgrade upgradeFor(
       Declaration wanted, Submission running, List<Remedy> remedies) throws IOException {
     if (remedies.contains(Remedy.NEW_CODE)) {
-      return upgrade(wanted, running, compile(wanted.code()).after(running, false));
+      return upgrade(wanted, running, compileAfter(running, wanted));
     }
     return remedies.contains(Remedy.NEW_PARAMETERS) || remedies.contains(Remedy.UPGRADE)
         ? upgrade(wanted, running, null)

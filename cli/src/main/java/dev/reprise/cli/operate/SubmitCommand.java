@@ -2,6 +2,7 @@ package dev.reprise.cli.operate;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
@@ -137,34 +138,41 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    PipelineFile code = PipelineFile.of(jar);
-    var job =
-        new Job(
-            name,
-            code.jar(),
-            Pairs.of("--set", parameters),
-            code.inputsWith(Pairs.of("--in", inputs)),
-            code.outputsWith(Pairs.of("--out", outputs)),
-            parallelism.tasks() != 0 ? parallelism.tasks() : code.parallelism(),
-            requireNonNullElse(
-                EpochTime.beside(freshness, epoch),
-                requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
-            capture == null ? null : operators(capture),
-            new Retention(retention.toMillis(), budget.bytes()),
-            requireNonNullElse(freshness, Job.DEFAULT_FRESHNESS),
-            code.script());
+    // A wrong script is refused even if there is no cluster.
+    PipelineFile newest = PipelineFile.of(jar);
+    Job asked = job(newest);
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
+      int planVersion =
+          newest.script() == null ? PlanRule.CURRENT : PlanRule.newestAt(client.overview().level());
+      Job job = planVersion == PlanRule.CURRENT ? asked : job(PipelineFile.of(jar, planVersion));
       PipelineStatus submitted =
           waits ? client.submitPatiently(job, republish) : client.submit(job, republish);
       Scaling bounds = parallelism.scaling();
       if (bounds != null) {
         submitted = client.autoScale(name, bounds);
       }
-      CheckCommand.warn(code.jar());
+      CheckCommand.warn(job.jar());
       PipelineStatus status = waits ? WaitCommand.await(client, name) : submitted;
       Terminal.print(format.of(status));
       return waits ? WaitCommand.exitCodeOnceEnded(status) : Exit.OK;
     }
+  }
+
+  private Job job(PipelineFile code) {
+    return new Job(
+        name,
+        code.jar(),
+        Pairs.of("--set", parameters),
+        code.inputsWith(Pairs.of("--in", inputs)),
+        code.outputsWith(Pairs.of("--out", outputs)),
+        parallelism.tasks() != 0 ? parallelism.tasks() : code.parallelism(),
+        requireNonNullElse(
+            EpochTime.beside(freshness, epoch),
+            requireNonNullElse(code.epoch(), Job.EPOCH_BY_WORK)),
+        capture == null ? null : operators(capture),
+        new Retention(retention.toMillis(), budget.bytes()),
+        requireNonNullElse(freshness, Job.DEFAULT_FRESHNESS),
+        code.script());
   }
 }

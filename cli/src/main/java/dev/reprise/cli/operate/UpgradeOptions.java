@@ -2,6 +2,7 @@ package dev.reprise.cli.operate;
 
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.Pairs;
+import dev.reprise.client.CodeFiles;
 import dev.reprise.client.ScriptUrls;
 import dev.reprise.client.Upgrade;
 import dev.reprise.protocol.PipelineStatus;
@@ -85,7 +86,7 @@ final class UpgradeOptions {
 
   /** A jar or a script, with the URLs that it would have after that version. */
   PipelineFile code(Path file, Submission running, boolean forks) throws IOException {
-    PipelineFile code = PipelineFile.of(file);
+    PipelineFile code = PipelineFile.of(file, CodeFiles.planVersionAfter(running));
     ScriptUrls.refuseGuesses(
         running,
         code.script(),

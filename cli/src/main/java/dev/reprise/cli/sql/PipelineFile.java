@@ -1,8 +1,10 @@
 package dev.reprise.cli.sql;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.ScriptUrls;
 import dev.reprise.client.TableShapes;
+import dev.reprise.replay.PlanVersions;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.Submission;
@@ -36,9 +38,15 @@ public record PipelineFile(
     return file.toString().endsWith(".sql");
   }
 
+  /** A script is compiled as for a new pipeline, unless it sets a plan version. */
   public static PipelineFile of(Path file) throws IOException {
+    return of(file, PlanRule.CURRENT);
+  }
+
+  /** A script is compiled by the rules of that plan version, unless it sets another. */
+  public static PipelineFile of(Path file, int planVersion) throws IOException {
     return isScript(file)
-        ? ScriptJars.compile(file)
+        ? ScriptJars.compile(file, planVersion)
         : new PipelineFile(file, Map.of(), Map.of(), Set.of(), 0, null, null);
   }
 
@@ -47,9 +55,12 @@ public record PipelineFile(
     return isScript(file) ? ScriptJars.digest(file) : CodeFiles.ofJar(file);
   }
 
-  /** The jar for an option that may have been left out. */
-  public static @Nullable Path jarOf(@Nullable Path file) throws IOException {
-    return file == null ? null : of(file).jar;
+  /** The jar to run on a bundle, for an option that may have been left out. */
+  public static @Nullable Path jarOf(@Nullable Path file, Path bundle) throws IOException {
+    if (file == null || !isScript(file)) {
+      return file;
+    }
+    return of(file, PlanVersions.of(bundle)).jar;
   }
 
   /** With the URLs that it would have in an upgrade or a fork of that version. */

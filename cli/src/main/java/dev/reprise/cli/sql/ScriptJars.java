@@ -2,6 +2,7 @@ package dev.reprise.cli.sql;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.ScriptUrls;
 import dev.reprise.sql.compile.CompiledScript;
@@ -19,7 +20,7 @@ import java.time.Duration;
 final class ScriptJars {
   private ScriptJars() {}
 
-  static PipelineFile compile(Path script) throws IOException {
+  static PipelineFile compile(Path script, int planVersion) throws IOException {
     String text = read(script);
     // The jar is named for its script, since messages name the jar.
     Path folder = Files.createTempDirectory("reprise-sql-");
@@ -27,7 +28,7 @@ final class ScriptJars {
     folder.toFile().deleteOnExit();
     jar.toFile().deleteOnExit();
     try {
-      CompiledScript compiled = SqlCompiler.compile(text, jar);
+      CompiledScript compiled = SqlCompiler.compile(text, jar, planVersion);
       Duration epoch = compiled.settings().epoch();
       return new PipelineFile(
           jar,
@@ -36,7 +37,9 @@ final class ScriptJars {
           compiled.keyedChanges(),
           compiled.settings().parallelism(),
           epoch.isZero() ? null : epoch,
-          digest(script).withUrls(ScriptUrls.storable(compiled.inputs(), compiled.outputs())));
+          digest(script)
+              .withPlanVersion(PlanRule.toStore(compiled.settings().planVersion()))
+              .withUrls(ScriptUrls.storable(compiled.inputs(), compiled.outputs())));
     } catch (SqlRefused e) {
       throw quoting(script + ": ", text, e);
     }

@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.data.record.Rule;
 import dev.reprise.effects.ContextLoader;
@@ -276,7 +277,8 @@ public final class Dataflow {
             KEY_GROUPS,
             stages.stream()
                 .map(s -> s.describe(parallelism, partitions.getOrDefault(s.name(), List.of())))
-                .toList());
+                .toList(),
+            script == null ? null : PlanRule.toStore(script.planVersion()));
     if (parallelism < 1 || parallelism > plan.mostParallelism()) {
       throw new IllegalArgumentException(
           "parallelism must be from 1 to " + plan.mostParallelism() + ", not " + parallelism);

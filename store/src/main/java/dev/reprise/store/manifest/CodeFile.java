@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param urls those that a script gives its tables. Release 0.5.0 stores none, and may drop them
  * @param mended what each repair replaced, until other code is given. Release 0.5.0 may drop that
  *     too
+ * @param planVersion a script's, unless it is the first
  */
 public record CodeFile(
     String name,
     String digest,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GivenUrls urls,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Mended> mended) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Mended> mended,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer planVersion) {
   /**
    * The {@link #sourceDigest} and the parameters of a version that had a bug, and those of its fix.
    */
@@ -26,7 +29,7 @@ public record CodeFile(
       String sourceDigest, Map<String, String> parameters, Map<String, String> fixed) {}
 
   public CodeFile(String name, String digest, @Nullable GivenUrls urls) {
-    this(name, digest, urls, null);
+    this(name, digest, urls, null, null);
   }
 
   public CodeFile(String name, String digest) {
@@ -34,7 +37,16 @@ public record CodeFile(
   }
 
   public CodeFile withUrls(GivenUrls its) {
-    return new CodeFile(name, digest, its, mended);
+    return new CodeFile(name, digest, its, mended, planVersion);
+  }
+
+  public CodeFile withPlanVersion(@Nullable Integer its) {
+    return new CodeFile(name, digest, urls, mended, its);
+  }
+
+  @JsonIgnore
+  public boolean isScript() {
+    return name.endsWith(".sql");
   }
 
   /** As the code with which a version was repaired, with these parameters. */
@@ -42,14 +54,14 @@ public record CodeFile(
     CodeFile was = faulty.file();
     List<Mended> all = new ArrayList<>(was == null || was.mended == null ? List.of() : was.mended);
     all.add(new Mended(was == null ? "" : was.sourceDigest(), faulty.parameters(), parameters));
-    return new CodeFile(name, digest, urls, all);
+    return new CodeFile(name, digest, urls, all, planVersion);
   }
 
   /**
    * How a script's digest ends. Raise the number when a fix reaches only the scripts that are
    * compiled anew. Release 0.5.0 wrote none.
    */
-  private static final String COMPILER = "-sql1";
+  private static final String COMPILER = "-sql2";
 
   public static CodeFile ofScript(String name, String sourceDigest) {
     return new CodeFile(name, sourceDigest + COMPILER);
@@ -62,6 +74,6 @@ public record CodeFile(
 
   /** Whether it is a script that was compiled without this release's fixes. */
   public boolean dueToBeCompiled() {
-    return name.endsWith(".sql") && !digest.endsWith(COMPILER);
+    return isScript() && !digest.endsWith(COMPILER);
   }
 }

@@ -20,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  * from <em>channels</em>, numbered from 0 in the order of {@link #channels}.
  *
  * @param operators each comes after those that feed it
+ * @param scriptVersion a script's plan version, unless that is the first
  */
-public record Plan(int keyGroups, List<Operator> operators) {
+public record Plan(
+    int keyGroups,
+    List<Operator> operators,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer scriptVersion) {
   /** A key group times a parallelism must fit an int. */
   private static final int MAX_KEY_GROUPS = 1 << 15;
 
@@ -29,6 +33,10 @@ public record Plan(int keyGroups, List<Operator> operators) {
 
   /** A log's trace has 15 bits for the number of a route. */
   private static final int MAX_ROUTES = 1 << 15;
+
+  public Plan(int keyGroups, List<Operator> operators) {
+    this(keyGroups, operators, null);
+  }
 
   public enum Kind {
     SOURCE,
@@ -247,8 +255,7 @@ public record Plan(int keyGroups, List<Operator> operators) {
 
   /** The same graph, with each operator's {@link Operator#stateSchema}. */
   public Plan withStateSchemas(Function<Operator, @Nullable String> schemas) {
-    return new Plan(
-        keyGroups,
+    return withOperators(
         operators.stream()
             .map(it ->
                 new Operator(
@@ -266,9 +273,12 @@ public record Plan(int keyGroups, List<Operator> operators) {
             .toList());
   }
 
+  private Plan withOperators(List<Operator> others) {
+    return new Plan(keyGroups, others, scriptVersion);
+  }
+
   private Plan withSinks(UnaryOperator<Port> change) {
-    return new Plan(
-        keyGroups,
+    return withOperators(
         operators.stream()
             .map(it ->
                 it.with(
@@ -325,7 +335,7 @@ public record Plan(int keyGroups, List<Operator> operators) {
 
   /** The same graph, with its keys divided as those of another plan's state are. */
   public Plan withKeyGroupsOf(Plan other) {
-    return new Plan(other.keyGroups, operators);
+    return new Plan(other.keyGroups, operators, scriptVersion);
   }
 
   /** The same graph with this many tasks for each operator. */
@@ -335,8 +345,7 @@ public record Plan(int keyGroups, List<Operator> operators) {
 
   /** The same operators, with another parallelism and other partitions. */
   public Plan reshaped(int parallelism, Function<Operator, List<Partition>> partitions) {
-    return new Plan(
-        keyGroups,
+    return withOperators(
         operators.stream()
             .map(it -> it.with(parallelism, it.ports, partitions.apply(it)))
             .toList());
