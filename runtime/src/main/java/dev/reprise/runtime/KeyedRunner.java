@@ -50,6 +50,11 @@ final class KeyedRunner extends TaskRunner {
 
   private long recordsAfterCurrent;
 
+  /** The reading positions of its records, and how many of those have been handled. */
+  private long[] positions = {};
+
+  private int positionsUsed;
+
   /** Puts back the lookups that were started for that batch. It is null until they have been. */
   private @Nullable Runnable restoreCalls;
 
@@ -189,6 +194,8 @@ final class KeyedRunner extends TaskRunner {
     }
     if (current != null) {
       recordsAfterCurrent = recordsHandled() + Rows.packedCount(current.batch().records());
+      positions = current.batch().positions().toArray();
+      positionsUsed = 0;
     }
     if (!inbox.idle()) {
       shipper.sayAwake();
@@ -214,7 +221,7 @@ final class KeyedRunner extends TaskRunner {
       if (next instanceof LogEntry.DueKeys overdue) {
         fireTimers(() -> apply(overdue));
       } else {
-        apply(next);
+        applyRecords(next);
       }
       driver.afterCause();
     }
@@ -236,6 +243,13 @@ final class KeyedRunner extends TaskRunner {
         holdUp = driver.holdUp();
       }
     }
+  }
+
+  private void applyRecords(LogEntry.Cause piece) {
+    long before = task.outbox().events();
+    readingOrder.beginRecords(positions, positionsUsed);
+    apply(piece);
+    positionsUsed += (int) (task.outbox().events() - before);
   }
 
   private void fireSlice() {

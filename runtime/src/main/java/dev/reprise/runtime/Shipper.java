@@ -7,9 +7,13 @@ import dev.reprise.capture.log.Mark;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.sink.AtLeastOnceSender;
 import dev.reprise.connect.sink.Interleaving;
+import dev.reprise.connect.sink.KeyPositions;
 import dev.reprise.connect.sink.Stager;
 import dev.reprise.connect.sink.TaskOutput;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.SharedKeys;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
@@ -70,7 +74,7 @@ final class Shipper {
   private record Sink(int route, Plan.Port port, Stager stager, @Nullable AtLeastOnceSender sender)
       implements Exit {}
 
-  Shipper(TaskRunner runner, Task task) throws IOException {
+  Shipper(TaskRunner runner, Task task, Dataflow dataflow) throws IOException {
     this.runner = runner;
     this.task = task;
     this.outbox = task.outbox();
@@ -95,6 +99,7 @@ final class Shipper {
         exits.add(consumer.index() == 0 ? new Edge(nextOutlet.next()) : exits.getLast());
       }
     }
+    keepPositions(dataflow, plan);
     sinks.stream().collect(groupingBy(sink -> sink.port.target())).forEach(this::keepInOrder);
     int edges = exits.size() - sinks.size();
     this.lingerNanos = Math.clamp(edges * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
@@ -110,6 +115,27 @@ final class Shipper {
     }
   }
 
+  /** Lines that are sent at once can't be put in any order afterwards. */
+  private void keepPositions(Dataflow dataflow, Plan plan) {
+    if (runner.owner.assignment.level() < StagedPart.FIRST_LEVEL_OF_POSITIONS) {
+      return;
+    }
+    var shared = SharedKeys.of(dataflow, plan, it -> urlIfAtOnce(it) == null);
+    outbox.keepPositions(shared.operators(), runner::readingPosition);
+    for (Sink sink : sinks) {
+      if (shared.outputs().contains(sink.port.target())) {
+        KeyPositions keys = output.keyPositions(sink.port.target(), sink.stager);
+        ByteWriter lines = outbox.buffer(sink.route);
+        outbox.afterEachLine(sink.route, start -> keys.add(lines, start, runner.readingPosition()));
+      }
+    }
+  }
+
+  private @Nullable String urlIfAtOnce(String output) {
+    String url = runner.owner.assignment.submission().outputs().get(output);
+    return url != null && OutputUrl.parse(url).atOnce() ? url : null;
+  }
+
   /** Records that take one encoding to an output share a route, and others need this. */
   private void keepInOrder(String target, List<Sink> ways) {
     if (ways.stream().map(Sink::port).distinct().count() == 1) {
@@ -118,11 +144,11 @@ final class Shipper {
     for (Sink sink : ways) {
       if (sink.sender == null) {
         Interleaving order = output.interleaving(target);
-        outbox.afterEachLine(sink.route, () -> order.add(sink.route));
+        outbox.afterEachLine(sink.route, _ -> order.add(sink.route));
       } else {
         List<Sink> others = ways.stream().filter(it -> it.route != sink.route).toList();
         outbox.afterEachLine(
-            sink.route, () -> others.stream().filter(this::isUrgent).forEach(this::stage));
+            sink.route, _ -> others.stream().filter(this::isUrgent).forEach(this::stage));
       }
     }
   }
@@ -135,8 +161,8 @@ final class Shipper {
 
   private @Nullable AtLeastOnceSender sender(Plan.Port port) throws IOException {
     String output = port.target();
-    String url = runner.owner.assignment.submission().outputs().get(output);
-    if (url == null || !OutputUrl.parse(url).atOnce()) {
+    String url = urlIfAtOnce(output);
+    if (url == null) {
       return null;
     }
     try {
@@ -184,7 +210,8 @@ final class Shipper {
     firstBatchBytes = 0;
     // The end is for all consumers to hear together.
     long watermark = watermark() == Long.MAX_VALUE ? runner.lastWatermark() : watermark();
-    Batch batch = Batch.copyOf(records, outbox.stampsOfBatch(), watermark, null);
+    Batch batch =
+        Batch.copyOf(records, outbox.stampsOfBatch(), outbox.positionsOfBatch(), watermark);
     if (beforeBarrier) {
       outlet.sendAtOnce(route - outlet.firstRoute(), batch);
       return;

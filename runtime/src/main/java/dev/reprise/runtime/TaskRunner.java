@@ -14,6 +14,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.IgnoredFields;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.output.ReadingOrder;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.engine.task.IdleWatermark;
 import dev.reprise.engine.task.KeyedTask;
@@ -101,6 +102,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private @Nullable LogWriter log;
   private @Nullable LogMarker marker;
   private long eventsBefore;
+  private long eventsBeforeCause;
+  final ReadingOrder readingOrder = new ReadingOrder();
   private boolean drained;
 
   /** Whether it has read or handled anything in this epoch. */
@@ -224,7 +227,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       IgnoredFields.refuseUnlessAllowed(
           dataflow.stage(self.operator().name()), owner.assignment.submission().parameters());
       task = open(dataflow);
-      shipper = new Shipper(this, task);
+      shipper = new Shipper(this, task, dataflow);
       beginEpoch();
       loop();
     } catch (EventFailed e) {
@@ -321,9 +324,19 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Applies a cause, and records it. */
   final void apply(LogEntry.Cause cause) {
+    if (cause instanceof LogEntry.Lines) {
+      readingOrder.beginLines(System.currentTimeMillis());
+    }
+    eventsBeforeCause = task.outbox().events();
     taskEffects.outside.enter();
     task.apply(cause);
+    readingOrder.end(task.outbox().events() - eventsBeforeCause);
     applied(cause);
+  }
+
+  /** That of the record which the task is writing. Ask once for each. */
+  final long readingPosition() {
+    return readingOrder.next(task.outbox().events() - eventsBeforeCause);
   }
 
   /** Records a cause that the task has just handled, having entered its outside. */

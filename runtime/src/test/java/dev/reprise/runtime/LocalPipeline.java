@@ -54,6 +54,7 @@ final class LocalPipeline implements AutoCloseable {
   private long attempt;
   private long committedAttempt;
   private long epoch = 1;
+  private boolean drained;
 
   LocalPipeline(PipelineDefinition definition, String input) {
     this(definition, input, new MemoryStore(), 64 << 20);
@@ -89,6 +90,7 @@ final class LocalPipeline implements AutoCloseable {
     Set<Integer> tasks = plan.tasks().stream().map(Plan.Task::id).collect(toSet());
     capture = Set.of(captured);
     reports = new LinkedBlockingQueue<>();
+    drained = false;
     var assignment =
         new Assignment(
             submission, plan, ++attempt, epoch, snapshots, tasks, capture, null, committedAttempt);
@@ -137,6 +139,11 @@ final class LocalPipeline implements AutoCloseable {
     return snapshots.stream().allMatch(TaskSnapshot::drained);
   }
 
+  /** Whether the attempt has come to the end of its input. */
+  boolean isDrained() {
+    return drained || reports.stream().anyMatch(Report.Drained.class::isInstance);
+  }
+
   void announceCommit() {
     deployment.committedBefore(epoch);
   }
@@ -176,6 +183,7 @@ final class LocalPipeline implements AutoCloseable {
       if (report instanceof Report.Recorded recorded) {
         recordings.add(recorded);
       }
+      drained |= report instanceof Report.Drained;
       if (kind.isInstance(report)) {
         return kind.cast(report);
       }

@@ -30,7 +30,8 @@ public interface PreparingSink extends BatchSink {
 
   /**
    * Whether the nodes may share these epochs out. If not, the leader prepares them in one call, as
-   * is needed to find each key's last row: a key may come from another task in the next epoch.
+   * is needed to find each key's last row: a key may come from another task in the next epoch. It
+   * does so anyway if several tasks wrote one key in an epoch.
    */
   default boolean preparesInParallel(List<Output> outputs) {
     return true;

@@ -21,7 +21,9 @@ public interface Sink extends Closeable {
    * @param publisher tells this pipeline from every other, even one that has or had its name. It
    *     changes with {@code reprise restore --republish}, after which the sink should start afresh
    * @param committed when the epoch committed, before which nobody can have published any of it
-   * @param parts task by task, and each task's in order
+   * @param parts task by task, and each task's in order. If several tasks wrote a key, the record
+   *     that wins may have been moved to an extra part at the end. So a sink that takes them in
+   *     this order ends with the right value of each key
    * @param commits checks an epoch that the sink already has
    */
   record Output(
@@ -95,7 +97,7 @@ public interface Sink extends Closeable {
     void write(String family, String writer, String mark) throws IOException;
   }
 
-  /** Some consecutive records of one task. Any threads may read parts, side by side. */
+  /** Some records of one task, in its order. Any threads may read parts, side by side. */
   interface Part {
     /** How many {@link #share shares} an epoch has at most, for each node that ran it. */
     int SHARES_A_NODE = 4;
@@ -103,12 +105,13 @@ public interface Sink extends Closeable {
     /** A name that no other part of the pipeline has. */
     String name();
 
-    /** The task's index in its operator. Within an epoch, a key's records come from one task. */
+    /** The task's index in its operator. */
     int task();
 
     /**
      * The number of its group within the epoch, which has all its task's parts. It is the same
-     * whenever the epoch is given, but may differ in the next.
+     * whenever the epoch is given, but may differ in the next. An epoch in which several tasks
+     * wrote one key is one group.
      */
     default int share() {
       return task() % SHARES_A_NODE;

@@ -159,7 +159,7 @@ public final class ConnectorSink implements PartSink {
   @Override
   public void publish(CommittedParts output, Footprint commit, PublishingNodes publishers)
       throws IOException {
-    CommittedParts parts = keepsMarks() || atOnce ? output.vouchedFor() : output;
+    CommittedParts parts = settled(keepsMarks() || atOnce ? output.vouchedFor() : output);
     var receipt = new Receipt(here.store, parts);
     Sink.Output unfetched =
         parts.forSink(new FetchedParts(here.store, here.kept), receipt, () -> {});
@@ -180,6 +180,13 @@ public final class ConnectorSink implements PartSink {
     }
   }
 
+  /** In files, no record replaces another. */
+  private CommittedParts settled(CommittedParts epoch) throws IOException {
+    return OutputUrl.parse(to.url()).makesFiles()
+        ? epoch
+        : epoch.only(EpochOrder.settle(here.store, threads, epoch.parts()));
+  }
+
   @Override
   public @Nullable Duration batchInterval() {
     return !atOnce && loaded.sink() instanceof BatchSink sink ? sink.interval() : null;
@@ -198,14 +205,22 @@ public final class ConnectorSink implements PartSink {
     if (last == null) {
       InheritedEpochs.refuseIfLost(here.store, submission, first.to(), sink);
     }
-    List<CommittedParts> lacking =
-        epochs.stream().filter(it -> last == null || it.epoch() > last.epoch()).toList();
+    List<CommittedParts> lacking = new ArrayList<>();
+    for (CommittedParts epoch : epochs) {
+      if (last == null || epoch.epoch() > last.epoch()) {
+        lacking.add(settled(epoch));
+      }
+    }
     if (lacking.isEmpty()) {
       return;
     }
     mark(first, commit.stamp());
     List<Sink.Output> outputs = here.forBatch(lacking, () -> {});
-    if (sink instanceof PreparingSink preparing && preparing.preparesInParallel(outputs)) {
+    boolean contested =
+        lacking.stream().flatMap(it -> it.parts().stream()).anyMatch(OutgoingPart::contested);
+    if (!contested
+        && sink instanceof PreparingSink preparing
+        && preparing.preparesInParallel(outputs)) {
       preparing.commit(last, outputs, prepare(lacking, publishers));
     } else {
       sink.publishAll(last, outputs);

@@ -116,7 +116,9 @@ public final class Interleaving {
         return false;
       }
       if (in.remaining() == 0) {
-        Bytes lines = bytes.read(unread.remove().object(), buffer);
+        OutgoingPart part = unread.remove();
+        Bytes lines = bytes.read(part.object(), buffer);
+        messages.only(part.givenLines());
         in.reset(lines.array(), lines.from(), lines.to());
       }
       messages.passOne(in);

@@ -8,6 +8,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
 import java.io.IOException;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
  * Finds each key's last line in a staged part. It keeps no object for a line, as most are dropped.
@@ -25,9 +26,14 @@ final class LastLines {
     var back = new ByteReader();
     IntFunction<MessageLines.Reader> reread =
         number -> line.read(back.reset(lines.array(), starts[number], lines.to()));
+    IntPredicate given = part.givenLines();
     for (int number = 0; number < starts.length; number++) {
       starts[number] = in.position();
       Bytes key = requireNonNull(line.read(in).key());
+      if (!given.test(number)) {
+        starts[number] = -1;
+        continue;
+      }
       int hash = key.hashCode();
       int slot = hash & (slots.length - 1);
       for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {

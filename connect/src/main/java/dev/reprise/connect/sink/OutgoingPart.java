@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param name that of its file in a folder, less any extension for compression
  * @param share as {@link Sink.Part#share}, once its epoch has committed
  * @param ids the start of each of its records' ids, which end in a count from {@code first}
+ * @param positions as {@link StagedPart#positions}
+ * @param selection null unless {@link EpochOrder} found a key of the epoch with several writers
  */
 public record OutgoingPart(
     StoredObject object,
@@ -42,7 +45,9 @@ public record OutgoingPart(
     long first,
     @Nullable Encoding encoding,
     Interleaving.@Nullable Place interleaved,
-    boolean predatesIntents) {
+    boolean predatesIntents,
+    @Nullable StoredObject positions,
+    @Nullable Selection selection) {
   private static final String COMPANION = ".messages";
 
   public OutgoingPart(
@@ -54,7 +59,7 @@ public record OutgoingPart(
       String ids,
       long first,
       @Nullable Encoding encoding) {
-    this(object, name, task, share, records, ids, first, encoding, null, false);
+    this(object, name, task, share, records, ids, first, encoding, null, false, null, null);
   }
 
   /** Each output's parts, in the order of the commit. */
@@ -92,7 +97,9 @@ public record OutgoingPart(
                     part.order() == null
                         ? null
                         : new Interleaving.Place(part.order(), part.route()),
-                    part.intents() == null));
+                    part.intents() == null,
+                    part.positions(),
+                    null));
       }
     }
     return outputs;
@@ -180,7 +187,18 @@ public record OutgoingPart(
 
   private OutgoingPart alone() {
     return new OutgoingPart(
-        object, name, task, share, records, ids, first, encoding, null, predatesIntents);
+        object,
+        name,
+        task,
+        share,
+        records,
+        ids,
+        first,
+        encoding,
+        null,
+        predatesIntents,
+        positions,
+        selection);
   }
 
   private OutgoingPart registeredIn(Encoding.Registered registry) {
@@ -189,15 +207,72 @@ public record OutgoingPart(
     }
     var moved = own.movedTo(registry.url(), registry.subject());
     return new OutgoingPart(
-        object, name, task, share, records, ids, first, moved, interleaved, predatesIntents);
+        object,
+        name,
+        task,
+        share,
+        records,
+        ids,
+        first,
+        moved,
+        interleaved,
+        predatesIntents,
+        positions,
+        selection);
+  }
+
+  /** Some of its lines, in the epoch's one share. Those of a later round have another name. */
+  OutgoingPart only(Selection lines) {
+    String extension = OutputFile.extension(encoding);
+    String own =
+        lines.round() == 0
+            ? name
+            : name.substring(0, name.length() - extension.length())
+                + "-last"
+                + lines.round()
+                + extension;
+    return new OutgoingPart(
+        object,
+        own,
+        task,
+        0,
+        records,
+        ids,
+        first,
+        encoding,
+        interleaved,
+        predatesIntents,
+        null,
+        lines);
+  }
+
+  /** Whether its epoch is right only if one reader takes all the parts, in their order. */
+  boolean contested() {
+    return selection != null;
+  }
+
+  /** How many of its records a sink is given. */
+  long givenRecords() {
+    return selection == null ? records : selection.toBits().cardinality();
+  }
+
+  /** Says of each of its lines, by its index, whether a sink is given it. */
+  IntPredicate givenLines() {
+    return selection == null ? _ -> true : selection.toBits()::get;
+  }
+
+  /** The same for all of one task's parts. */
+  String writer() {
+    return ids.substring(0, ids.lastIndexOf(".r"));
   }
 
   /** What a sink is given as one part: each of these, but those that share an order together. */
   static List<List<OutgoingPart>> inGroups(List<OutgoingPart> parts) {
-    Map<StoredObject, List<OutgoingPart>> groups = new LinkedHashMap<>();
+    Map<List<?>, List<OutgoingPart>> groups = new LinkedHashMap<>();
     for (OutgoingPart part : parts) {
       StoredObject key = part.interleaved == null ? part.object : part.interleaved.order();
-      groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(part);
+      int round = part.selection == null ? 0 : part.selection.round();
+      groups.computeIfAbsent(List.of(key, round), _ -> new ArrayList<>()).add(part);
     }
     return List.copyOf(groups.values());
   }
@@ -215,6 +290,8 @@ public record OutgoingPart(
 
   /** Passes on the records in its staged lines. */
   void pass(Bytes lines, Sink.Receiver receiver) throws IOException {
-    new StagedMessages(ids, first, OutgoingValues.before(receiver, encoding)).passAll(lines);
+    var messages = new StagedMessages(ids, first, OutgoingValues.before(receiver, encoding));
+    messages.only(givenLines());
+    messages.passAll(lines);
   }
 }

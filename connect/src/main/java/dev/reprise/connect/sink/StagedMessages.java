@@ -11,6 +11,7 @@ import dev.reprise.data.json.DecimalText;
 import dev.reprise.data.record.MessageLines;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gives one route's staged lines to a receiver as messages with ids, where they lie. */
@@ -23,6 +24,8 @@ final class StagedMessages {
   private final BufferView keyView = new BufferView();
   private final BufferView valueView = new BufferView();
   private long count;
+  private IntPredicate given = _ -> true;
+  private int index;
 
   /** Each id is {@code ids} and then a count, from {@code first}. */
   StagedMessages(String ids, long first, Sink.Receiver receiver) {
@@ -30,6 +33,12 @@ final class StagedMessages {
     id.write(ids.getBytes(UTF_8));
     idPrefixBytes = id.size();
     count = first;
+  }
+
+  /** Passes on only some of the lines from here on, which are chosen by their index. */
+  void only(IntPredicate lines) {
+    given = lines;
+    index = 0;
   }
 
   /** Returns the count that follows the last. */
@@ -43,6 +52,10 @@ final class StagedMessages {
 
   void passOne(ByteReader lines) throws IOException {
     line.read(lines);
+    if (!given.test(index++)) {
+      count++;
+      return;
+    }
     id.size(idPrefixBytes);
     DecimalText.write(count++, id);
     receiver.accept(

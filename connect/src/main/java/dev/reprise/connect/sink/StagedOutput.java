@@ -87,7 +87,8 @@ public final class StagedOutput implements EncodedPart {
   public static void readAll(Store store, List<OutgoingPart> parts, Sink.Receiver receiver)
       throws IOException {
     var bytes = new FetchedParts(store, new KeptParts(() -> 0));
-    for (List<OutgoingPart> group : OutgoingPart.inGroups(parts)) {
+    for (List<OutgoingPart> group :
+        OutgoingPart.inGroups(EpochOrder.settle(store, Runnable::run, parts))) {
       OutgoingPart first = group.getFirst();
       if (first.interleaved() == null) {
         first.pass(read(store, first.object(), new ByteWriter()), receiver);
@@ -126,7 +127,7 @@ public final class StagedOutput implements EncodedPart {
 
   @Override
   public long records() {
-    return group.stream().mapToLong(OutgoingPart::records).sum();
+    return group.stream().mapToLong(OutgoingPart::givenRecords).sum();
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Stages one route's lines in the store, as parts. */
 public final class Stager {
@@ -20,6 +21,7 @@ public final class Stager {
    * @param awaited whether a commit or a task will soon be waiting for it
    * @param packed whether it is small and is the route's only part of the epoch. Its chunks still
    *     count as gathering, since it waits for other tasks, which may be waiting for room
+   * @param positions as {@link KeyPositions} draws them, if the route keeps those
    */
   record Cut(
       List<ByteBuffer> chunks,
@@ -27,10 +29,12 @@ public final class Stager {
       long firstLine,
       long lines,
       boolean awaited,
-      boolean packed) {}
+      boolean packed,
+      @Nullable ByteBuffer positions) {}
 
   private final OutputMemory memory;
   private final Consumer<Cut> cuts;
+  private @Nullable KeyPositions positions;
   private List<ByteBuffer> chunks = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
   private long bytes;
@@ -40,6 +44,11 @@ public final class Stager {
   Stager(OutputMemory memory, Consumer<Cut> cuts) {
     this.memory = memory;
     this.cuts = cuts;
+  }
+
+  /** Has each part staged with these positions, which must be told of its lines before this is. */
+  void stageWith(KeyPositions ofLines) {
+    positions = ofLines;
   }
 
   /**
@@ -88,7 +97,8 @@ public final class Stager {
             linesStaged,
             linesInEpoch - linesStaged,
             awaited,
-            packed);
+            packed,
+            positions == null ? null : positions.endPart());
     checksum.reset();
     bytesStaged += bytes;
     chunks = new ArrayList<>();

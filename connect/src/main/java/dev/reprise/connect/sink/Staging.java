@@ -55,7 +55,7 @@ public final class Staging {
     }
   }
 
-  private record Order(ByteBuffer turns, CompletableFuture<StoredObject> durable) {}
+  private record Order(ByteBuffer content, CompletableFuture<StoredObject> durable) {}
 
   /** What waits for the end of an epoch. */
   private static final class OpenEpoch {
@@ -122,14 +122,20 @@ public final class Staging {
       return;
     }
     var object = new StoredObject(ownName(part), Checked.length(part.content()), part.cut.crc32c());
-    Priority priority = part.cut.awaited() ? Priority.CHECKPOINT : Priority.OUTPUT;
     EarlyCopy copy =
-        follow(part.stagedAs(object), List.of(part), uploads.put(priority, object, part.content()));
+        follow(
+            part.stagedAs(object),
+            List.of(part),
+            uploads.put(priorityOf(part), object, part.content()));
     if (copy != null) {
       synchronized (this) {
         openEpoch(part.epoch).copies.add(copy);
       }
     }
+  }
+
+  private static Priority priorityOf(Part part) {
+    return part.cut.awaited() ? Priority.CHECKPOINT : Priority.OUTPUT;
   }
 
   private String ownName(Part part) {
@@ -151,9 +157,18 @@ public final class Staging {
     return feed.stagedName(file, part.port.encoding(), names);
   }
 
-  /** Stages what {@link Interleaving#endEpoch} gave, in one of the epoch's packs. */
-  synchronized CompletableFuture<StoredObject> stageOrder(long epoch, ByteBuffer turns) {
-    var order = new Order(turns, new CompletableFuture<>());
+  /** Stages what describes a part: in a pack if the part is, and otherwise at once. */
+  CompletableFuture<StoredObject> stageBeside(Part part, ByteBuffer content) {
+    if (part.cut.packed()) {
+      return stageOrder(part.epoch, content);
+    }
+    StoredObject object = Checked.describe(nameInEpoch.apply(part.epoch), content);
+    return uploads.put(priorityOf(part), object, content).thenApply(_ -> object);
+  }
+
+  /** Stages something that says in which order lines come, in one of the epoch's packs. */
+  synchronized CompletableFuture<StoredObject> stageOrder(long epoch, ByteBuffer content) {
+    var order = new Order(content, new CompletableFuture<>());
     openEpoch(epoch).orders.add(order);
     return order.durable;
   }
@@ -186,7 +201,7 @@ public final class Staging {
     while (!pack.isFull() && !waiting.orders.isEmpty()) {
       Order order = waiting.orders.removeLast();
       completeAfter(
-          pack.landed(), order.durable, pack.add(Checked.crc32c(order.turns), order.turns));
+          pack.landed(), order.durable, pack.add(Checked.crc32c(order.content), order.content));
     }
     pack.send(uploads);
     int first = 0;

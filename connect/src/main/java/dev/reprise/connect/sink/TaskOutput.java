@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +21,7 @@ public final class TaskOutput {
   private final Plan.Task task;
   private final List<CompletableFuture<StagedPart>> parts = new ArrayList<>();
   private final Map<String, Interleaving> interleavings = new HashMap<>();
+  private final Map<String, AtomicInteger> turns = new HashMap<>();
   private long epoch;
 
   public TaskOutput(Staging staging, Plan.Task task, long firstEpoch) {
@@ -37,11 +39,29 @@ public final class TaskOutput {
     return interleavings.computeIfAbsent(output, _ -> new Interleaving());
   }
 
+  /** Must be told of every line on the stager's route, which leads to this output. */
+  public KeyPositions keyPositions(String output, Stager stager) {
+    AtomicInteger turn = turns.computeIfAbsent(output, _ -> new AtomicInteger());
+    var positions = new KeyPositions(() -> next(turn));
+    stager.stageWith(positions);
+    return positions;
+  }
+
+  private static int next(AtomicInteger turn) {
+    turn.setPlain(Math.incrementExact(turn.getPlain()));
+    return turn.getPlain();
+  }
+
   private void stage(int route, Plan.Port port, Stager.Cut cut) {
     var part =
         new Staging.Part(epoch, task, parts.size(), route, port, cut, new CompletableFuture<>());
-    parts.add(part.durable());
     staging.stage(part);
+    parts.add(
+        cut.positions() == null || !cut.positions().hasRemaining()
+            ? part.durable()
+            : part.durable()
+                .thenCombine(
+                    staging.stageBeside(part, cut.positions()), StagedPart::withPositions));
   }
 
   /** Returns the epoch's parts once they are durable. Each stager must have ended the epoch. */
@@ -55,6 +75,7 @@ public final class TaskOutput {
         orders.put(output, staging.stageOrder(epoch, order));
       }
     });
+    turns.values().forEach(it -> it.setPlain(0));
     epoch++;
     return CompletableFuture.allOf(
             Stream.concat(ended.stream(), orders.values().stream())

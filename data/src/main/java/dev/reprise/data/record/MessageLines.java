@@ -238,6 +238,11 @@ public final class MessageLines {
       return plain ? null : bytes(KEY);
     }
 
+    /** Whether {@link #value} is null. */
+    public boolean isTombstone() {
+      return !plain && (framed ? value() == null : bounds[fields] == bounds[fields - 1] + 1);
+    }
+
     /** The value of the last header of this name, or null. */
     public @Nullable Bytes header(Bytes name) {
       for (int field = fields - 3; field > KEY; field -= 2) {

@@ -187,6 +187,19 @@ public final class Dataflow {
     return upserted != null && !upserted.contains(output);
   }
 
+  /**
+   * Whether a script has an operator keep the rows that it updates in an output. Each is then kept
+   * under its key, or under a part of that.
+   */
+  boolean keepsRowsOf(String operator, String output) {
+    return script != null
+        && script.parts().stream()
+            .anyMatch(it ->
+                it.output()
+                    && it.name().equals(output)
+                    && it.updatedBy().equals(List.of(operator)));
+  }
+
   /** Java code gives a message a key without saying whether it replaces an earlier message. */
   public boolean saysWhatKeysMean() {
     return script != null;

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
@@ -31,7 +32,8 @@ public final class Outbox {
   /** What the routes of one port share. A route has rows only while some wait on it. */
   private record Edge(RowCodec<?> codec, RowPacker packer, ArrayDeque<Waiting> spare) {}
 
-  private record Waiting(Edge edge, RowWriter rows, Stamps.Writer stamps) {}
+  private record Waiting(
+      Edge edge, RowWriter rows, Stamps.Writer stamps, ReadingPositions.Writer positions) {}
 
   private final List<Plan.Route> routes;
   private final @Nullable ByteWriter[] buffers;
@@ -48,6 +50,9 @@ public final class Outbox {
   private final TraceWriter trace;
   private boolean keepsStamps;
   private Stamps stampsOfBatch = Stamps.NONE;
+  private final boolean[] keepsPositions;
+  private LongSupplier position = () -> 0;
+  private ReadingPositions positionsOfBatch = ReadingPositions.NONE;
   private @Nullable StampListener stampListener;
   private LongSupplier stamp = () -> Stamps.UNSTAMPED;
   private int fullBytes = Integer.MAX_VALUE;
@@ -59,7 +64,7 @@ public final class Outbox {
 
   private IntConsumer onFull = route -> {};
 
-  private final @Nullable Runnable[] onLine;
+  private final @Nullable IntConsumer[] onLine;
   private final @Nullable LimitCheck[] limits;
   private @Nullable RuntimeException refusal;
   private @Nullable Thread handler;
@@ -75,7 +80,8 @@ public final class Outbox {
     this.trace = new TraceWriter(routes.size(), start);
     this.routes = routes;
     this.waiting = new Waiting[routes.size()];
-    this.onLine = new Runnable[routes.size()];
+    this.onLine = new IntConsumer[routes.size()];
+    this.keepsPositions = new boolean[routes.size()];
     this.limits = new LimitCheck[routes.size()];
     this.outputs = new long[routes.size()];
     this.fullAt = new int[routes.size()];
@@ -128,6 +134,7 @@ public final class Outbox {
     }
     inUse.clear(route);
     stampsOfBatch = its == null ? Stamps.NONE : its.stamps.take();
+    positionsOfBatch = its == null ? ReadingPositions.NONE : its.positions.take();
     if (its != null) {
       waiting[route] = null;
       its.edge.spare.push(its);
@@ -160,6 +167,19 @@ public final class Outbox {
     return stampsOfBatch;
   }
 
+  /** Keeps the reading position of each record for these operators, until its batch is taken. */
+  public void keepPositions(Set<String> consumers, LongSupplier ofNext) {
+    position = ofNext;
+    for (int route = 0; route < routes.size(); route++) {
+      keepsPositions[route] = consumers.contains(routes.get(route).target());
+    }
+  }
+
+  /** The reading positions of the batch that was last taken. */
+  public ReadingPositions positionsOfBatch() {
+    return positionsOfBatch;
+  }
+
   /** The rows of a route, for an edge to write. */
   RowWriter rows(int route, RowCodec<?> codec) {
     Waiting its = waiting[route];
@@ -172,7 +192,8 @@ public final class Outbox {
             routes.get(route).port(), _ -> new Edge(codec, new RowPacker(), new ArrayDeque<>()));
     Waiting lent =
         edge.spare.isEmpty()
-            ? new Waiting(edge, new RowWriter(edge.codec), new Stamps.Writer())
+            ? new Waiting(
+                edge, new RowWriter(edge.codec), new Stamps.Writer(), new ReadingPositions.Writer())
             : edge.spare.pop();
     waiting[route] = lent;
     use(route);
@@ -203,9 +224,13 @@ public final class Outbox {
     batchBytes = bytesOfRoute;
   }
 
-  /** Has an action follow each line on a sink's route, before the route can be emptied. */
-  public void afterEachLine(int route, Runnable action) {
-    onLine[route] = action;
+  /**
+   * Has one more action follow each line on a sink's route, before the route can be emptied. It is
+   * told where the line starts in the route's buffer.
+   */
+  public void afterEachLine(int route, IntConsumer action) {
+    IntConsumer earlier = onLine[route];
+    onLine[route] = earlier == null ? action : earlier.andThen(action);
   }
 
   /**
@@ -344,9 +369,12 @@ public final class Outbox {
   /** Adds the row that an edge has filled in. Rows take about twice their canonical bytes. */
   public void endRow(int route, RowWriter rows) {
     boolean full = rows.end(2L * fullAt[route]);
-    Stamps.Writer kept = Objects.requireNonNull(waiting[route]).stamps;
-    if (keepsStamps && !kept.isIncomplete()) {
-      kept.add(time, stamp.getAsLong());
+    Waiting its = Objects.requireNonNull(waiting[route]);
+    if (keepsPositions[route]) {
+      its.positions.add(position.getAsLong());
+    }
+    if (keepsStamps && !its.stamps.isIncomplete()) {
+      its.stamps.add(time, stamp.getAsLong());
     } else if (stampListener != null) {
       stampListener.stamped(route, stamp.getAsLong());
     }
@@ -356,14 +384,14 @@ public final class Outbox {
     count(route, full);
   }
 
-  /** Notes one more line in a sink's buffer. */
-  public void wroteLine(int route) {
+  /** Notes one more line in a sink's buffer, which starts there. */
+  public void wroteLine(int route, int start) {
     if (trace.on()) {
       trace.line(route, bufferedBytes(route));
     }
-    Runnable action = onLine[route];
+    IntConsumer action = onLine[route];
     if (action != null) {
-      action.run();
+      action.accept(start);
     }
     count(route, bufferedBytes(route) >= fullLineBytes);
   }

@@ -29,6 +29,6 @@ final class SinkWriter<T> implements Emitter<T> {
       out.size(start); // The caller may catch this and carry on.
       throw e;
     }
-    outbox.wroteLine(route);
+    outbox.wroteLine(route, start);
   }
 }

@@ -4,6 +4,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.output.ReadingPositions;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.history.flow.Passage.Sent;
 import dev.reprise.history.flow.Passage.Signal;
@@ -379,7 +380,7 @@ final class ChannelCursor {
   List<Batch> batches(Bytes records, Stamps stamps) {
     List<Batch> batches = new ArrayList<>(2);
     if (woke && (records.length() > 0 || is != Long.MAX_VALUE || last != Long.MIN_VALUE)) {
-      batches.add(Batch.copyOf(records, stamps, last, null));
+      batches.add(Batch.copyOf(records, stamps, ReadingPositions.NONE, last));
     }
     if (woke && is == Long.MAX_VALUE) {
       batches.add(saying(Long.MAX_VALUE));

@@ -16,6 +16,7 @@ package dev.reprise.protocol.net;
  * QUERY    | 7 | name | payload length |                 is answered by an attempt of that name
  * PIECE    | 8 | payload length |                        goes in front of the next batch's payload
  * TIME     | 9 | shuffle | producer | watermark |        for all the node's consumers
+ * POSITIONS| 10 | as ReadingPositions draws them |       of the next batch; from feature level 7
  * PROOF    | 64 | payload length |                       of the cluster's secret, once that has changed
  * </pre>
  *
@@ -26,7 +27,7 @@ package dev.reprise.protocol.net;
  * difference from the one before it in the packet. An empty packet shows that the sender is alive.
  */
 final class PacketFormat {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   static final int HELLO = 1;
   static final int MESSAGE = 2;
@@ -37,6 +38,7 @@ final class PacketFormat {
   static final int QUERY = 7;
   static final int PIECE = 8;
   static final int TIME = 9;
+  static final int POSITIONS = 10;
   static final int PROOF = 64;
 
   static final int MAX_HEADERS_BYTES = 1 << 20;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.engine.output.ReadingPositions;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Barrier;
@@ -64,6 +65,7 @@ final class PacketReader extends ByteToMessageDecoder {
   private @Nullable Peer attempt;
   private final List<byte[]> pieces = new ArrayList<>();
   private int pieceBytes;
+  private ReadingPositions positions = ReadingPositions.NONE;
   private long watermark;
   private @Nullable Unfinished unfinished;
   private boolean failed;
@@ -142,6 +144,7 @@ final class PacketReader extends ByteToMessageDecoder {
         pieceBytes = bounded(pieceBytes + length, PacketFormat.MAX_PAYLOAD_BYTES);
         unfinished = new Unfinished(length, pieces::add);
       }
+      case PacketFormat.POSITIONS -> positions = ReadingPositions.readFrom(headers);
       default -> throw new Malformed("unknown frame type " + type);
     }
   }
@@ -164,7 +167,8 @@ final class PacketReader extends ByteToMessageDecoder {
     }
     int length = bounded(pieceBytes + readPayloadLength(), PacketFormat.MAX_PAYLOAD_BYTES);
     Stamps stamps = Stamps.readFrom(headers);
-    Batch batch = Batch.blank(length, stamps, watermark, null);
+    Batch batch = Batch.blank(length, stamps, positions, watermark);
+    positions = ReadingPositions.NONE;
     var rest =
         new Unfinished(batch.array(), length, _ -> tasks.deliver(taskOrShuffle, within, batch));
     for (byte[] piece : pieces) {

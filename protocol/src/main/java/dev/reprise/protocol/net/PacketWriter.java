@@ -79,6 +79,10 @@ final class PacketWriter implements Peer {
 
   /** The batch's first {@code sent} bytes have gone as pieces. */
   void deliver(int task, int channel, Batch batch, int sent) {
+    if (!batch.positions().isEmpty()) {
+      headers.writeByte(PacketFormat.POSITIONS);
+      batch.positions().writeTo(headers);
+    }
     writeStart(PacketFormat.BATCH, task, channel, batch.watermark());
     writePayload(sent == 0 ? batch.records() : slice(batch, sent, batch.length() - sent));
     batch.stamps().writeTo(headers);

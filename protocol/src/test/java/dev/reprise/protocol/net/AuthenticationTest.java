@@ -142,7 +142,7 @@ class AuthenticationTest {
       byte[] challenge =
           Arrays.copyOfRange(socket.getInputStream().readNBytes(Handshake.GREETING_BYTES), 8, 40);
       var out = socket.getOutputStream();
-      out.write(greeting(PacketFormat.VERSION));
+      out.write(greeting(WireVersions.OF_THIS_RELEASE.packed()));
       out.write(
           secret.prove(
               Handshake.claim(

@@ -3,7 +3,9 @@ package dev.reprise.protocol.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.engine.output.ReadingPositions;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.fixtures.Fuzz;
 import dev.reprise.protocol.Checkup;
@@ -35,10 +37,11 @@ import org.junit.jupiter.api.Test;
 
 class PacketTest {
   private static final String SAMPLE =
-      "00000030" // length of the headers
+      "00000035" // length of the headers
           + "0101610168050200" // HELLO from a, at h:5, with 2 cores
           + "0202" // MESSAGE of 2 bytes
           + "0303702f31" // ATTEMPT p/1
+          + "0a02020a03" // POSITIONS 5 and 3
           + "040102d00f03" // BATCH for task 1, channel 2, at 1000, of 3 bytes
           + "0102" // whose stamps are all 1 ms before their records
           + "09010200" // TIME of shuffle 1, producer 2, at 1000
@@ -62,7 +65,11 @@ class PacketTest {
     var stamps = new Stamps.Writer();
     stamps.add(1001, 1000);
     var standings = Map.of("s", new Standing(Standing.State.IDLE, 2, 4));
-    packet.deliver(1, 2, new Batch(new byte[] {1, 2, 3}, stamps.take(), 1000, null));
+    var positions = new ReadingPositions.Writer();
+    positions.add(5);
+    positions.add(3);
+    packet.deliver(
+        1, 2, Batch.copyOf(Bytes.of(new byte[] {1, 2, 3}), stamps.take(), positions.take(), 1000));
     packet.announce(1, 2, 1000, null);
     packet.announce(1, 2, 1001, new Barrier(7, Set.of("s"), true, standings));
     packet.grant(3, 4, 512, 999);
@@ -83,6 +90,7 @@ class PacketTest {
             "hello a h:5",
             "message [8, 9]",
             "attempt p/1",
+            "positions [5, 3]",
             "batch 1 2 [1, 2, 3] 1000 null",
             "time 1 2 1000 null",
             "time 1 2 1001 Barrier[epoch=7, captureNext=[s], holds=true,"
@@ -235,6 +243,9 @@ class PacketTest {
 
     @Override
     public void deliver(int task, int channel, Batch batch) {
+      if (!batch.positions().isEmpty()) {
+        frames.add("positions " + Arrays.toString(batch.positions().toArray()));
+      }
       frames.add(
           "batch %d %d %s %d %s"
               .formatted(

@@ -1,6 +1,7 @@
 package dev.reprise.runtime.exchange;
 
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.output.ReadingPositions;
 import dev.reprise.engine.output.Stamps;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public record Batch(
     byte[] array,
     int length,
     Stamps stamps,
+    ReadingPositions positions,
     long watermark,
     @Nullable Barrier barrier,
     boolean borrowed) {
@@ -29,7 +31,7 @@ public record Batch(
   }
 
   public Batch(byte[] records, Stamps stamps, long watermark, @Nullable Barrier barrier) {
-    this(records, records.length, stamps, watermark, barrier, false);
+    this(records, records.length, stamps, ReadingPositions.NONE, watermark, barrier, false);
   }
 
   /** One with no records. */
@@ -38,15 +40,15 @@ public record Batch(
   }
 
   /** A batch whose records the caller has yet to fill in. */
-  public static Batch blank(int length, Stamps stamps, long watermark, @Nullable Barrier barrier) {
-    return SpareArrays.holds(length)
-        ? new Batch(SpareArrays.take(length), length, stamps, watermark, barrier, true)
-        : new Batch(new byte[length], stamps, watermark, barrier);
+  public static Batch blank(int length, Stamps stamps, ReadingPositions positions, long watermark) {
+    boolean borrowed = SpareArrays.holds(length);
+    byte[] array = borrowed ? SpareArrays.take(length) : new byte[length];
+    return new Batch(array, length, stamps, positions, watermark, null, borrowed);
   }
 
   public static Batch copyOf(
-      Bytes records, Stamps stamps, long watermark, @Nullable Barrier barrier) {
-    Batch batch = blank(records.length(), stamps, watermark, barrier);
+      Bytes records, Stamps stamps, ReadingPositions positions, long watermark) {
+    Batch batch = blank(records.length(), stamps, positions, watermark);
     System.arraycopy(records.array(), records.from(), batch.array, 0, batch.length);
     return batch;
   }

@@ -3,7 +3,10 @@ package dev.reprise.runtime.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.capture.log.ChannelWatermarks;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.output.ReadingPositions;
+import dev.reprise.engine.output.Stamps;
 import dev.reprise.store.manifest.Plan;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -224,7 +227,9 @@ class ShuffleSimulationTest {
         var records = ByteBuffer.allocate(sentLarge ? LARGE_BYTES : 16);
         records.putInt(epoch).putInt(readers.get(reader).sent[channel]++).putLong(watermark + 1);
         readers.get(reader).inFlight += records.capacity();
-        return new Batch(records.array(), watermark, null);
+        var positions = new ReadingPositions.Writer();
+        positions.add(records.getLong(0));
+        return Batch.copyOf(Bytes.of(records.array()), Stamps.NONE, positions.take(), watermark);
       }
 
       void end() {
@@ -269,7 +274,8 @@ class ShuffleSimulationTest {
           assertThat(records.getInt()).as("epoch").isEqualTo(epoch);
           assertThat(records.getInt()).as("order").isEqualTo(taken[next.channel()]++);
           assertThat(records.getLong()).as("time").isGreaterThan(before);
-          inFlight -= records.capacity();
+          assertThat(next.batch().positions().toArray()).containsExactly(records.getLong(0));
+          inFlight -= next.batch().length();
         }
         for (var all = new ChannelWatermarks(next.earlier(), logged.length); all.next(); ) {
           log(all.channel(), all.watermark());

@@ -4,12 +4,12 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** The objects that one position of a manifest names. Calls block. */
 public record NeededObjects(Manifest manifest, History history) {
@@ -57,7 +57,7 @@ public record NeededObjects(Manifest manifest, History history) {
   private static List<StoredObject> staged(List<TaskSnapshot> snapshots) {
     return snapshots.stream()
         .flatMap(task -> task.staged().stream())
-        .flatMap(part -> Stream.concat(Stream.of(part.object()), Stream.ofNullable(part.order())))
+        .flatMap(StagedPart::objects)
         .toList();
   }
 }

@@ -1,0 +1,20 @@
+package dev.reprise.connect.sink;
+
+import java.util.Base64;
+import java.util.BitSet;
+
+/**
+ * Those of a staged part's lines that a sink gets at one point of the epoch.
+ *
+ * @param round 0 in the part's own place, or else higher the later they follow all such parts
+ * @param lines a bit for each of the part's lines, in Base64
+ */
+public record Selection(int round, String lines) {
+  static Selection of(int round, BitSet lines) {
+    return new Selection(round, Base64.getEncoder().encodeToString(lines.toByteArray()));
+  }
+
+  public BitSet toBits() {
+    return BitSet.valueOf(Base64.getDecoder().decode(lines));
+  }
+}

@@ -1,0 +1,74 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.Format;
+import dev.reprise.api.connect.RowSchema;
+import dev.reprise.formats.table.StagedRows;
+import dev.reprise.store.manifest.OutputRows;
+import dev.reprise.store.manifest.Plan;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Where several tasks may write one key of an output, so that reading positions must decide between
+ * them.
+ *
+ * @param operators those whose input must come with its positions
+ */
+public record SharedKeys(Set<String> outputs, Set<String> operators) {
+  public static final SharedKeys NONE = new SharedKeys(Set.of(), Set.of());
+
+  /** A table may take two values of any other type for one key, as it may texts in two cases. */
+  private static final Set<RowSchema.TypeName> OF_ONE_SPELLING =
+      EnumSet.of(
+          RowSchema.TypeName.BOOLEAN,
+          RowSchema.TypeName.INT,
+          RowSchema.TypeName.LONG,
+          RowSchema.TypeName.DATE);
+
+  /** {@code wanted} chooses among the outputs. */
+  public static SharedKeys of(Dataflow code, Plan plan, Predicate<String> wanted) {
+    Set<String> outputs = new HashSet<>();
+    Set<String> operators = new HashSet<>();
+    for (Plan.Operator operator : plan.operators().reversed()) {
+      Stage stage = code.stage(operator.name());
+      boolean needed = stage.targets().stream().anyMatch(operators::contains);
+      for (FusedStep.ToSink<?> sink : stage.sinks()) {
+        String output = stage.target(sink.port());
+        OutputRows rows = operator.ports().get(sink.port()).rows();
+        boolean keyed =
+            sink.format() instanceof Format.Enveloped || (rows != null && !rows.key().isEmpty());
+        if (keyed
+            && wanted.test(output)
+            && !code.onlyAppendsTo(output)
+            && !hasOneTaskAKey(code, plan, operator, output)) {
+          outputs.add(output);
+          needed = true;
+        }
+      }
+      if (needed) {
+        operators.add(operator.name());
+      }
+    }
+    return new SharedKeys(outputs, operators);
+  }
+
+  private static boolean hasOneTaskAKey(
+      Dataflow code, Plan plan, Plan.Operator writer, String output) {
+    List<Plan.Port> ports = plan.portsTo(output).toList();
+    if (writer.parallelism() == 1) {
+      return writer.ports().stream().filter(it -> it.sink() && it.target().equals(output)).count()
+          == ports.size();
+    }
+    RowSchema rows = StagedRows.schemaOf(plan.rowsOf(output));
+    return ports.size() == 1
+        && writer.kind() != Plan.Kind.SOURCE
+        && code.keepsRowsOf(writer.name(), output)
+        && (rows == null
+            || rows.key().stream()
+                .map(it -> rows.columns().get(rows.indexOf(it)).type().name())
+                .allMatch(OF_ONE_SPELLING::contains));
+  }
+}

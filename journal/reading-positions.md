@@ -1,0 +1,36 @@
+# Reading positions
+
+## The problem
+
+If several tasks wrote one key of an output in an epoch, the task with the highest number won, however old its row was. The [bug's file](bugs/key-from-several-tasks-keeps-any-row.md) has the symptoms.
+
+## The rule
+
+Each task's last row for a key competes, and the one whose source record was read last wins. The winner is always some task's last row, so a wrong position is no worse than before.
+No operator sees a position, so logs and replays are as they were. A trial works the positions out again from the logs' clocks and the order of their lines.
+
+No rule can do much better. Let one partition have a then b, and another c then d. If one task handles d then a, and another b then c, no row is last in both its task and its partition.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What is a position? | The node's clock, with a count below it. It rises within a source's task even if the clock falls. | A count alone: a followed folder gives successive files to different tasks, and a file that came 10 s later would lose to a longer one. The time since the barrier: it needs no agreement among clocks, but a paused node or a slow start shifts it by seconds. |
+| How fine is it? | One for each record that a source writes, and one step more for each further result of an event. | One for each line, which was the first version. A line that a `flatMap` made into a deletion and a new row then gave a tie, which the deletion could win. |
+| How is the epoch ordered? | Only winners that a later task would replace are moved, to extra parts at the end. | Merging the tasks' rows by position. A task that has handled one partition's late record would carry that position into all its later rows, and every task's part would be open at once. |
+| Who finds the contests? | The leader, from each part's keys' hashes and positions: about 12 bytes for each key of a part. | Reading the parts, which would take every record through the leader even if no key is shared. |
+| How does Kafka get it? | A contested epoch is one share. Any other stays parallel. | The shares in parallel, and then one more with the winners. It would keep the speed, and is the next step if contested topics prove common. It needs a second phase in `ParallelSink`, which users' sinks would have to follow. |
+| What does a timer take? | The highest position that its task has had. | The highest among its task's records up to the timer's time, which would also order different tasks' windows. That needs a step for each distinct time that is still open, so it has no bound without thinning. It was not built. |
+
+The leader's table of keys takes at most an eighth of its heap. An epoch with more keys is gone through once for each range of hashes.
+
+## Where the work is skipped
+
+`SharedKeys` reads the plan. Positions travel only on the way to an output whose records have keys, and not even there in these cases:
+
+- One task writes the output.
+- It has `delivery=at-least-once`, so that nothing can be reordered.
+- A script only appends to it.
+- A script's one operator keeps the rows that it updates there, and the key is a topic's or has only whole numbers, booleans and dates. A table may take two texts for one key, and those come from different tasks.
+
+Java code computes an output's key with any function, so no plan proves anything of it.

@@ -1,0 +1,276 @@
+package dev.reprise.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Flow;
+import dev.reprise.api.Format;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
+import dev.reprise.connect.sink.CommittedParts;
+import dev.reprise.connect.sink.ConnectorSink;
+import dev.reprise.connect.sink.Destination;
+import dev.reprise.connect.sink.LoadedSink;
+import dev.reprise.connect.sink.NodeOutputs;
+import dev.reprise.connect.sink.OutgoingPart;
+import dev.reprise.connect.sink.PublishingErrand;
+import dev.reprise.connect.sink.PublishingNodes;
+import dev.reprise.connect.sink.StagedOutput;
+import dev.reprise.store.Json;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Deliveries;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Stamp;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * If each key's rows come from one partition through one shuffle, every kind of sink ends as it
+ * would with one task, whatever the parallelisms, barriers and failures. {@code -Dseeds=N} tries
+ * more.
+ */
+class SharedKeysModelTest {
+  /** {@code via} chooses its task. */
+  public record Write(int via, String key, int value, boolean deletes) {}
+
+  public record Row(String key, int value, boolean gone) {}
+
+  public record Writes(List<Write> all) {}
+
+  private static final String URL = "model://out";
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 8));
+  }
+
+  /**
+   * Messages take two formats, and so two routes of each task. A line's writes are split up by the
+   * source, or by a keyed task that has the whole partition.
+   */
+  private static PipelineDefinition pipeline(
+      boolean asRows, boolean splitLater, boolean forwarded) {
+    return pipeline -> {
+      Flow<Writes> lines = pipeline.read("in", Writes.class).untimed();
+      Flow<Row> spread =
+          (splitLater ? lines.operator("whole") : lines)
+              .<Write>flatMap(Write.class, (line, out) -> line.all.forEach(out::emit))
+              .keyBy(Integer.class, Write::via)
+              .process(
+                  "spread",
+                  Long.class,
+                  Row.class,
+                  (it, _, out) -> out.emit(new Row(it.key, it.value, it.deletes)));
+      Flow<Row> rows = forwarded ? spread.operator("next") : spread;
+      if (asRows) {
+        rows.writeTo("out", Format.<Row>rows().key("key").deletedIf(Row::gone));
+        return;
+      }
+      rows.filter(it -> !it.gone)
+          .writeTo(
+              "out",
+              Format.<Row>envelope(Format.csv().withoutHeader(), (it, to) -> to.key(it.key)));
+      rows.filter(Row::gone)
+          .writeTo(
+              "out", Format.<Row>envelope(Format.json(), (it, to) -> to.key(it.key).tombstone()));
+    };
+  }
+
+  /** Each key's last value, by rows or by messages. */
+  private static final class Place {
+    final Map<String, Integer> values = new TreeMap<>();
+    final Set<String> ids = new HashSet<>();
+
+    void take(TableRow row) {
+      String key = (String) row.values().getFirst();
+      put(
+          row.id(),
+          key,
+          row.change() == TableRow.Change.DELETE ? null : (Integer) row.values().get(1));
+    }
+
+    Sink.Receiver messages() {
+      return (id, message) -> {
+        String value = message.value() == null ? null : new String(message.value(), UTF_8);
+        put(
+            id,
+            new String(message.key(), UTF_8).replaceAll("^\\{.*:\"|\"}$", ""),
+            value == null ? null : Integer.valueOf(value.replaceAll("(?s).*[:,](\\d+),.*", "$1")));
+      };
+    }
+
+    private void put(String id, String key, Integer value) {
+      assertThat(ids.add(id)).as(id).isTrue();
+      values.compute(key, (_, _) -> value);
+    }
+  }
+
+  private final Place table = new Place();
+  private final Place topic = new Place();
+  private final Place rewound = new Place();
+  private long epoch;
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everySinkEndsAsWithOneTask(int seed, @TempDir Path in) throws Exception {
+    var random = new Random(seed);
+    boolean asRows = random.nextBoolean();
+    List<Write> writes = draw(random, in);
+    var limits =
+        new Worker.Limits(256 << 20, 64 << 20, random.nextBoolean() ? 64 << 20 : 1 << 20, 0);
+    String input = in + "?rate=" + writes.size() * (1 + random.nextInt(10));
+    try (var run =
+        new LocalPipeline(
+            pipeline(asRows, random.nextBoolean(), random.nextBoolean()),
+            input,
+            new MemoryStore(),
+            limits)) {
+      run.output = URL;
+      run.start(2 + random.nextInt(4));
+      for (boolean ended = false; !ended; ) {
+        long wanted = run.gauge().events() + random.nextInt(writes.size() / 4);
+        run.until("more is read", () -> run.gauge().events() >= wanted || run.isDrained());
+        if (random.nextInt(4) == 0) {
+          run.start(1 + random.nextInt(5));
+          continue;
+        }
+        ended = run.commit();
+        publish(run, asRows, random);
+      }
+    }
+
+    Map<String, Integer> right = new TreeMap<>();
+    writes.forEach(it -> right.compute(it.key, (_, _) -> it.deletes ? null : it.value));
+    for (Place place : List.of(table, topic, rewound)) {
+      assertThat(place.values).isEqualTo(right);
+    }
+    assertThat(topic.ids).hasSameSizeAs(writes).isEqualTo(rewound.ids).containsAll(table.ids);
+  }
+
+  private static List<Write> draw(Random random, Path folder) throws IOException {
+    List<Write> all = new ArrayList<>();
+    int keys = 1 + random.nextInt(300);
+    for (int partition = random.nextInt(3); partition >= 0; partition--) {
+      List<String> lines = new ArrayList<>();
+      for (int left = 100 + random.nextInt(random.nextBoolean() ? 10_000 : 500); left > 0; left--) {
+        String key = "p" + partition + "k" + random.nextInt(keys);
+        int first = all.size();
+        for (int count = 1 + random.nextInt(3); count > 0; count--) {
+          all.add(new Write(random.nextInt(50), key, all.size(), random.nextInt(5) == 0));
+        }
+        lines.add(Json.MAPPER.writeValueAsString(new Writes(all.subList(first, all.size()))));
+      }
+      Files.write(folder.resolve("p" + partition), lines);
+    }
+    return all;
+  }
+
+  private void publish(LocalPipeline run, boolean asRows, Random random) throws IOException {
+    var committed =
+        new Epoch(++epoch, 1, 0, 1, Epoch.Status.GAP, List.of(), Map.of(), null, 0, 0, 0);
+    List<TaskSnapshot> tasks = new ArrayList<>();
+    for (TaskSnapshot task : run.snapshots) {
+      tasks.add(Json.parse(Json.bytes(task.sharedAmong(4)), TaskSnapshot.class));
+    }
+    List<OutgoingPart> parts = OutgoingPart.of("test", run.plan, committed, tasks).get("out");
+    if (parts == null) {
+      return;
+    }
+    StagedOutput.readAll(run.store, parts, rewound.messages());
+    publish(
+        run,
+        parts,
+        output -> {
+          assertThat(output.parts()).extracting(Sink.Part::name).doesNotHaveDuplicates();
+          for (Sink.Part part : output.parts()) {
+            if (asRows) {
+              part.readLastRows(table::take);
+            } else {
+              part.readInto(table.messages());
+            }
+          }
+        });
+    ParallelSink racing =
+        output -> {
+          var shares = output.parts().stream().collect(Collectors.groupingBy(Sink.Part::share));
+          List<List<Sink.Part>> all = new ArrayList<>(shares.values());
+          Collections.shuffle(all, random);
+          for (Sink.Part part : all.stream().flatMap(List::stream).toList()) {
+            int before = topic.ids.size();
+            part.readInto(topic.messages());
+            assertThat(topic.ids).hasSize(before + (int) part.records());
+          }
+        };
+    publish(run, parts, racing);
+  }
+
+  /** Each errand goes through JSON, as it does to another node. */
+  private void publish(LocalPipeline run, List<OutgoingPart> parts, Sink sink) throws IOException {
+    var to = new Destination("test", "out", URL);
+    var given =
+        new CommittedParts(
+            to,
+            "test-1",
+            epoch,
+            Map.of(epoch, 1L),
+            new Deliveries(0, Map.of()),
+            0,
+            parts,
+            run.plan.rowsOf("out"),
+            true);
+    var submission =
+        new Submission(
+            "test",
+            new StoredObject("none", 0, 0),
+            Map.of(),
+            Map.of(),
+            Map.of("out", URL),
+            1,
+            List.of());
+    LoadedSink.Opener opener = (_, _, _) -> new LoadedSink(sink, () -> {});
+    try (var node = new NodeOutputs(run.store, Stores::open, () -> 0);
+        var publisher = new ConnectorSink(node, opener, submission, to, Runnable::run)) {
+      var nodes =
+          new PublishingNodes() {
+            @Override
+            public int placeOf(OutgoingPart part) {
+              return part.task() % 2;
+            }
+
+            @Override
+            public Map<Integer, Map<String, String>> run(Map<Integer, PublishingErrand> errands)
+                throws IOException {
+              Map<Integer, Map<String, String>> done = new HashMap<>();
+              for (var errand : errands.entrySet()) {
+                var sent = Json.parse(Json.bytes(errand.getValue()), PublishingErrand.Send.class);
+                done.put(errand.getKey(), node.run(sent, opener, Runnable::run, () -> {}));
+              }
+              return done;
+            }
+          };
+      publisher.publish(
+          given, new Footprint(new Stamp("test-1", "test", "out", "", 1, null, 1), null), nodes);
+    }
+  }
+}
