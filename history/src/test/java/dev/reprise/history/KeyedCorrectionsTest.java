@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A table that has upserted the output, and then the corrections, has the fix's last values. */
 @Tag("slow")
@@ -73,10 +73,15 @@ class KeyedCorrectionsTest {
           .forEach(rows.filter(_ -> false)::writeTo);
     }
 
+    /** A capital is a key that all groups share, and so all tasks. */
+    private static String keyOf(Step step, char letter) {
+      return (Character.isUpperCase(letter) ? "" : step.group) + letter;
+    }
+
     static Stream<Row> rows(Step step, boolean fixed) {
       return Stream.of((fixed ? step.fix : step.bug).split(" "))
           .filter(it -> !it.isEmpty())
-          .map(it -> new Row(step.group + it.charAt(0), it.charAt(1) - '0'));
+          .map(it -> new Row(keyOf(step, it.charAt(0)), it.charAt(1) - '0'));
     }
   }
 
@@ -160,20 +165,22 @@ class KeyedCorrectionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void anyFixLeavesAnUpsertedTableRight(int seed) throws Exception {
+  @CsvSource({"1, ab", "2, ab", "3, ab", "4, ABCDEFGHIJKLMNOPQRSTUVWXYZ", "5, abABC"})
+  void anyFixLeavesAnUpsertedTableRight(int seed, String keys) throws Exception {
     var random = new Random(seed);
     try (var run = new Recording(dir, 1, Script.class)) {
       for (int epoch = 0; epoch < 4; epoch++) {
         if (epoch % 2 == 0) {
-          run.start(1 + random.nextInt(3), Set.of("in", "ledger"));
+          run.start((keys.contains("A") ? 2 : 1) + random.nextInt(3), Set.of("in", "ledger"));
         }
         List<Script.Step> steps = new ArrayList<>();
         while (steps.size() < 300) {
-          String bug = writes(random);
+          String bug = writes(random, keys);
           steps.add(
               new Script.Step(
-                  "g" + random.nextInt(200), bug, random.nextBoolean() ? bug : writes(random)));
+                  "g" + random.nextInt(200),
+                  bug,
+                  random.nextBoolean() ? bug : writes(random, keys)));
         }
         commit(run, steps);
       }
@@ -185,10 +192,27 @@ class KeyedCorrectionsTest {
     }
   }
 
-  private static String writes(Random random) {
-    return Stream.generate(() -> (random.nextBoolean() ? "a" : "b") + random.nextInt(3))
+  private static String writes(Random random, String keys) {
+    return Stream.generate(() ->
+            "" + keys.charAt(keys.length() - 1 - random.nextInt(keys.length())) + random.nextInt(3))
         .limit(random.nextInt(4))
         .collect(joining(" "));
+  }
+
+  @Test
+  void aKeyThatSeveralTasksWroteBeforeTheRangeGetsBackTheValueThatWon() throws Exception {
+    try (var run = new Recording(dir, 1, Script.class).start(3, Set.of("in", "ledger"))) {
+      var random = new Random(1);
+      List<Script.Step> first = new ArrayList<>();
+      while (first.size() < 300) {
+        String both = writes(random, "ABCDEFGH");
+        first.add(new Script.Step("g" + random.nextInt(200), both, both));
+      }
+      commit(run, first);
+      commit(run, List.of(new Script.Step("", "A9 B9 C9 D9 E9 F9 G9 H9", "")));
+      assertThat(attempt(run.stop(), 2).unverified()).isEmpty();
+      check(2);
+    }
   }
 
   @Test

@@ -361,6 +361,7 @@ final class ChannelCursor {
     var some = new Bytes(rest.array(), rest.from(), end);
     int first = sent.count() - left;
     feed.stamp(some, sent.stamps(), first);
+    feed.position(sent.positions(), first, count);
     long stamp = sent.stamp(first + count - 1);
     raise(stamp == Stamps.UNSTAMPED ? is : stamp);
     sentAt = sent.clock();

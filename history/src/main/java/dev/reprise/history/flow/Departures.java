@@ -3,6 +3,8 @@ package dev.reprise.history.flow;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.graph.SharedKeys;
+import dev.reprise.engine.output.ReadingOrder;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.history.flow.Passage.Sent;
 import dev.reprise.history.flow.Passage.Signal;
@@ -40,11 +42,13 @@ final class Departures implements Closeable {
     @Nullable ChangedLines lines;
     boolean recorded;
 
-    /** The stamps of the records in {@link #is}, from one index to another. */
-    long[] stamps = NO_STAMPS;
+    /** The stamps of the records in {@link #is}. */
+    final LongQueue stamps = new LongQueue();
 
-    int firstStamp;
-    int endOfStamps;
+    /** Their reading positions, if the route {@link #needsPositions}. */
+    final LongQueue positions = new LongQueue();
+
+    boolean needsPositions;
 
     /** Whether records have gone since the last signal, which says that the task is awake. */
     boolean hasSent;
@@ -70,6 +74,7 @@ final class Departures implements Closeable {
   private final List<Departure> touched = new ArrayList<>();
   private final long[] counts;
   private boolean sameRoutes;
+  private boolean keepsPositions;
 
   /** Whether several routes lead to one output, so that the order among their lines counts. */
   private final boolean sharesAnOutput;
@@ -143,6 +148,31 @@ final class Departures implements Closeable {
         ChangedLines lines = (inProduction ? byRecordedRoute[route] : all.get(route)).lines;
         if (lines != null) {
           lines.turn(inProduction, turns++);
+        }
+      }
+    }
+  }
+
+  /** Says on which of the code's routes the reading positions count. */
+  void keepPositions(List<Plan.Route> routes, SharedKeys shared) {
+    for (int number = 0; number < routes.size(); number++) {
+      Departure way = all.get(number);
+      String target = routes.get(number).target();
+      way.needsPositions =
+          way.lines != null
+              ? shared.outputs().contains(target)
+              : way.channel != null && shared.operators().contains(target);
+      keepsPositions |= way.needsPositions;
+    }
+  }
+
+  /** Takes the reading positions of a step's events, before the step itself. */
+  void notePositions(Step played, ReadingOrder order) {
+    Trace.Cursor cursor = played.result().trace().cursor();
+    for (int event = 0; keepsPositions && event < played.events(); event++) {
+      for (int route; (route = cursor.nextRoute()) != Trace.END_OF_EVENT; ) {
+        if (all.get(route).needsPositions) {
+          all.get(route).positions.add(order.next(event));
         }
       }
     }
@@ -293,10 +323,12 @@ final class Departures implements Closeable {
 
   private void send(Departure way, int replaced, Bytes was, int count, Bytes is, long cause)
       throws IOException {
+    long[] positions = way.positions.take(count);
     if (way.lines != null) {
-      way.lines.compare(was, replaced, is, count, cause);
+      way.lines.compare(was, replaced, is, count, cause, positions);
     } else if (way.channel != null) {
-      way.channel.add(new Sent(replaced, count, is, takeStamps(way, count), clock, cause), holder);
+      way.channel.add(
+          new Sent(replaced, count, is, takeStamps(way, count), positions, clock, cause), holder);
       way.hasSent |= count > 0;
     }
   }
@@ -305,24 +337,15 @@ final class Departures implements Closeable {
   void stamp(int route, long stamp) {
     Departure way = all.get(route);
     if (way.channel != null) {
-      if (way.endOfStamps == way.stamps.length) {
-        way.stamps = Arrays.copyOf(way.stamps, 2 * way.endOfStamps + 16);
-      }
-      way.stamps[way.endOfStamps++] = stamp;
+      way.stamps.add(stamp);
     }
   }
 
   private static long[] takeStamps(Departure way, int count) {
-    int from = way.firstStamp;
-    int to = Math.min(from + count, way.endOfStamps);
-    way.firstStamp = to;
-    if (to == way.endOfStamps) {
-      way.firstStamp = 0;
-      way.endOfStamps = 0;
-    }
-    for (int i = from; i < to; i++) {
-      if (way.stamps[i] != Stamps.UNSTAMPED) {
-        return Arrays.copyOfRange(way.stamps, from, to);
+    long[] stamps = way.stamps.take(count);
+    for (long stamp : stamps) {
+      if (stamp != Stamps.UNSTAMPED) {
+        return stamps;
       }
     }
     return NO_STAMPS;

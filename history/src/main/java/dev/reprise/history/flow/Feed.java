@@ -16,6 +16,8 @@ final class Feed {
   private Bytes records = Bytes.EMPTY;
   private long[] numbers = new long[256];
   private long[] causes = new long[0];
+  private long[] positions = new long[0];
+  private int positioned;
   private int count;
 
   /** How many of the records have been played. */
@@ -32,6 +34,8 @@ final class Feed {
     records = Bytes.EMPTY;
     joined.clear();
     var _ = stamps.take();
+    Arrays.fill(positions, 0, positioned, 0);
+    positioned = 0;
     count = 0;
     played = 0;
   }
@@ -46,6 +50,22 @@ final class Feed {
     for (var each = new Records().reset(some.array(), some.from(), some.to()); each.next(); ) {
       stamps.add(each.time(), all[index++]);
     }
+  }
+
+  /** The same for their reading positions. */
+  void position(long[] all, int first, int howMany) {
+    if (all.length > 0) {
+      positioned = count + howMany;
+      if (positions.length < positioned) {
+        positions = Arrays.copyOf(positions, 2 * positioned);
+      }
+      System.arraycopy(all, first, positions, count, howMany);
+    }
+  }
+
+  /** Each record's reading position, until this is next changed. One that has none has 0. */
+  long[] positions() {
+    return positions;
   }
 
   Stamps takeStamps() {

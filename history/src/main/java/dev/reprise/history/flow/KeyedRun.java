@@ -411,6 +411,7 @@ final class KeyedRun extends TaskRun {
   private void feed(LogEntry.Cause cause) throws IOException {
     Feed feed = scheduler().feed;
     int first = feed.played;
+    readingOrder.beginRecords(feed.positions(), first);
     Step played =
         handled(play(new Step(0, 0, feed.numbers(first), cause, current.result(), List.of())));
     feed.played += played.events();

@@ -17,10 +17,18 @@ sealed interface Passage {
    * they go one for one. Otherwise they are all of one event, or production had no such channel.
    *
    * @param stamps one for each record, or empty if none has a stamp
+   * @param positions the reading position of each record, or empty if they decide nothing
    * @param cause that of the records which replace none, as {@code RecordedCauses} has it
    */
   @SuppressWarnings("ArrayRecordComponent") // Passages are passed on, never compared.
-  record Sent(int replaced, int count, Bytes records, long[] stamps, long clock, long cause)
+  record Sent(
+      int replaced,
+      int count,
+      Bytes records,
+      long[] stamps,
+      long[] positions,
+      long clock,
+      long cause)
       implements Passage {
     long stamp(int index) {
       return stamps.length == 0 ? Stamps.UNSTAMPED : stamps[index];

@@ -32,7 +32,8 @@ final class Passages {
     private static final int WAS = 2;
     private static final int IS = 3;
     private static final int CAUSE = 4;
-    private static final int IDLENESS = 5;
+    private static final int POSITION = 5;
+    private static final int IDLENESS = 6;
 
     private final Queue<Supplier<Bytes>> chunks = new ArrayDeque<>(1);
     private final long[] written = new long[IDLENESS + 1];
@@ -52,10 +53,8 @@ final class Passages {
           to.writeVarint(it.count());
           to.writeVarint(it.records().length());
           to.write(it.records().array(), it.records().from(), it.records().length());
-          to.writeVarint(it.stamps().length);
-          for (long stamp : it.stamps()) {
-            write(to, STAMP, stamp);
-          }
+          writeAll(to, STAMP, it.stamps());
+          writeAll(to, POSITION, it.positions());
           write(to, CAUSE, it.cause());
         }
         case Signal it -> {
@@ -73,6 +72,19 @@ final class Passages {
     private void write(ByteWriter to, int kind, long number) {
       to.writeZigzag(number - written[kind]);
       written[kind] = number;
+    }
+
+    private void writeAll(ByteWriter to, int kind, long[] numbers) {
+      to.writeVarint(numbers.length);
+      for (long number : numbers) {
+        write(to, kind, number);
+      }
+    }
+
+    private long[] readAll(int kind) {
+      long[] numbers = new long[(int) in.readVarint()];
+      Arrays.setAll(numbers, _ -> read(kind));
+      return numbers;
     }
 
     private long read(int kind) {
@@ -106,9 +118,8 @@ final class Passages {
       int replaced = (int) in.readVarint();
       int count = (int) in.readVarint();
       var records = new Bytes(in.array(), in.skip(in.readVarint()), in.position());
-      long[] stamps = new long[(int) in.readVarint()];
-      Arrays.setAll(stamps, _ -> read(STAMP));
-      return new Sent(replaced, count, records, stamps, clock, read(CAUSE));
+      return new Sent(
+          replaced, count, records, readAll(STAMP), readAll(POSITION), clock, read(CAUSE));
     }
 
     void remove() {

@@ -11,6 +11,8 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.SharedKeys;
+import dev.reprise.engine.output.ReadingOrder;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.AttemptClasses;
 import dev.reprise.replay.CannotVerify;
@@ -72,6 +74,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
   /** Null if production had no such operator. */
   final Plan.@Nullable Task recorded;
 
+  final ReadingOrder readingOrder = new ReadingOrder();
   private @Nullable Player player;
   private @Nullable Departures departures;
   private @Nullable String unanswered;
@@ -151,6 +154,8 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
       if (setting.isOtherCode() && !production.hasOldRules()) {
         player.task().outbox().reportStampsTo(out::stamp);
       }
+      Plan plan = setting.wiring.is;
+      out.keepPositions(plan.routes(self), SharedKeys.of(player.dataflow(), plan, _ -> true));
       out.clock = production.origin() == null ? 0 : production.origin().clock();
       begin(run, production);
       Frame frame = tape == null ? Frame.Closing.EARLY : next(tape);
@@ -279,6 +284,9 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
 
   /** What the code does with a step's cause. The bytes last until it is given the next. */
   final Step play(Step step) {
+    if (step.cause() instanceof LogEntry.Lines) {
+      readingOrder.beginLines(departures().clock);
+    }
     return requireNonNull(played(() -> player().play(step)));
   }
 
@@ -299,7 +307,12 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
           "%s in %s, epoch %s, on %s".formatted(failure.thrown(), self, epoch, failure.event()),
           false);
     }
-    return played == null ? null : played.step();
+    if (played == null) {
+      return null;
+    }
+    departures().notePositions(played.step(), readingOrder);
+    readingOrder.end(played.step().events());
+    return played.step();
   }
 
   /** Tells the task's consumers how it stands. {@code own} is as in {@link Passage.Signal}. */

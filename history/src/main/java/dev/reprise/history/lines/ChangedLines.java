@@ -74,6 +74,10 @@ public final class ChangedLines implements Closeable {
   private long passed;
   private long written;
   private int changes;
+
+  /** The reading position of the run's latest line. One that only production has takes it too. */
+  private long position;
+
   long withdrawn;
   long added;
 
@@ -100,8 +104,12 @@ public final class ChangedLines implements Closeable {
     keyed.turn(inProduction, turn);
   }
 
-  /** Takes production's next lines, and those that stand in their place. */
-  public void compare(Bytes was, int wasCount, Bytes is, int isCount, long cause)
+  /**
+   * Takes production's next lines, and those that stand in their place.
+   *
+   * @param positions the reading position of each of the latter, or empty if they decide nothing
+   */
+  public void compare(Bytes was, int wasCount, Bytes is, int isCount, long cause, long[] positions)
       throws IOException {
     if (!was.equals(is) || hasMessages(was)) {
       List<Bytes> before = SourceLines.split(was);
@@ -115,6 +123,7 @@ public final class ChangedLines implements Closeable {
       for (int i = 0; i < Math.max(wasEnd, isEnd); i++) {
         Bytes old = i < wasEnd ? before.get(i) : null;
         Bytes now = i < isEnd ? after.get(i) : null;
+        position = now != null && i < positions.length ? positions[i] : position;
         if (old != null && old.equals(now)) {
           addUnchanged(passed + i, written + i, old);
         } else {
@@ -122,6 +131,7 @@ public final class ChangedLines implements Closeable {
         }
       }
       for (int i = 0; wasEnd + i < wasCount; i++) {
+        position = isEnd + i < positions.length ? positions[isEnd + i] : position;
         addUnchanged(passed + wasEnd + i, written + isEnd + i, before.get(wasEnd + i));
       }
     }
@@ -137,7 +147,7 @@ public final class ChangedLines implements Closeable {
   private void addUnchanged(long number, long ownNumber, Bytes line) throws IOException {
     OutputKey key = keyOf(line);
     if (key != null) {
-      keyed.add(key, true, true, number, ownNumber, KeyedLines.UNCHANGED, line);
+      keyed.add(key, true, true, number, ownNumber, KeyedLines.UNCHANGED, position, line);
     }
   }
 
@@ -169,7 +179,7 @@ public final class ChangedLines implements Closeable {
         hashes.out().writeLong(hash.getLeastSignificantBits());
       } else {
         key.write(hashes.out());
-        keyed.add(key, side == WAS, side == IS, number, ownNumber, change, line);
+        keyed.add(key, side == WAS, side == IS, number, ownNumber, change, position, line);
       }
       if (hasText(change)) {
         texts.out().writeInt(line.length() - 1);

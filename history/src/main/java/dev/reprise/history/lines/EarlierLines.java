@@ -1,5 +1,7 @@
 package dev.reprise.history.lines;
 
+import dev.reprise.connect.sink.EpochOrder;
+import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.SourceLines;
@@ -12,9 +14,12 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -79,27 +84,51 @@ final class EarlierLines {
     return epoch == 1 && !rekeyed.contains(table);
   }
 
-  /** Gives each task's lines in the order that it wrote them. */
+  /**
+   * Gives each task's lines in the order that it wrote them, and then once more those that won over
+   * a later task's.
+   */
   void forEachLine(Listener listener) throws IOException {
     Epoch at = archive.history().epoch(epoch).orElseThrow();
     if (isSilentGap(at)) {
       return;
     }
-    for (TaskSnapshot task : archive.manifest().snapshots(at)) {
-      for (String output : task.staged().stream().map(StagedPart::output).distinct().toList()) {
-        for (String table : tables.holding(archive.history(), at, output)) {
-          if (!wanted.contains(table) || rekeyed.contains(table)) {
-            continue;
-          }
-          if (spaces.canTellKeys(
-              spaces.of(table), archive.history().version(at.attempt()), output)) {
-            read(at, task, output, table, listener);
-          } else {
-            rekeyed.add(table);
+    Version version = archive.history().version(at.attempt());
+    List<TaskSnapshot> tasks = archive.manifest().snapshots(at);
+    var outputs = OutgoingPart.of(version.submission().name(), version.plan(), at, tasks);
+    for (var staged : outputs.entrySet()) {
+      String output = staged.getKey();
+      for (String table : tables.holding(archive.history(), at, output)) {
+        if (!wanted.contains(table) || rekeyed.contains(table)) {
+          continue;
+        }
+        if (!spaces.canTellKeys(spaces.of(table), version, output)) {
+          rekeyed.add(table);
+          continue;
+        }
+        for (TaskSnapshot task : tasks) {
+          read(at, task, output, table, listener);
+        }
+        for (OutgoingPart part :
+            EpochOrder.settle(archive.store(), Runnable::run, staged.getValue())) {
+          if (part.selection() != null && part.selection().round() > 0) {
+            readAgain(
+                part, part.selection().toBits(), new Route(output, table, part.ids()), listener);
           }
         }
       }
     }
+  }
+
+  private static void readAgain(OutgoingPart part, BitSet lines, Route route, Listener listener)
+      throws IOException {
+    route.unread.add(part.object());
+    while (!lines.isEmpty()
+        && route.passOne((ids, index, text) -> {
+          if (lines.get((int) index)) {
+            listener.line(ids, part.first() + index, text);
+          }
+        })) {}
   }
 
   private void read(Epoch at, TaskSnapshot task, String output, String table, Listener listener)
@@ -110,7 +139,10 @@ final class EarlierLines {
       if (part.output().equals(output)) {
         String ids =
             Layout.outputIds(task.operator(), task.index(), at.attempt(), epoch, part.route());
-        routes.computeIfAbsent(part.route(), _ -> new Route(output, table, ids)).unread.add(part);
+        routes
+            .computeIfAbsent(part.route(), _ -> new Route(output, table, ids))
+            .unread
+            .add(part.object());
         order = part.order();
       }
     }
@@ -129,7 +161,7 @@ final class EarlierLines {
   }
 
   private final class Route {
-    final Queue<StagedPart> unread = new ArrayDeque<>();
+    final Queue<StoredObject> unread = new ArrayDeque<>();
     private final RouteIds ids;
     private Bytes rest = Bytes.EMPTY;
     private long number;
@@ -145,7 +177,7 @@ final class EarlierLines {
         if (unread.isEmpty()) {
           return false;
         }
-        rest = Bytes.of(Checked.read(archive.store(), unread.remove().object()));
+        rest = Bytes.of(Checked.read(archive.store(), unread.remove()));
       }
       Bytes line = new SourceLines(rest).next();
       rest = new Bytes(rest.array(), line.to(), rest.to());

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.api.Message;
+import dev.reprise.connect.sink.KeyContest;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
@@ -39,6 +40,25 @@ final class KeyChanges implements Closeable {
 
   private record Routed(int route, KeyedLines.Line line) {}
 
+  private interface LineAction {
+    void accept(int turn, int route, KeyedLines.Line line);
+  }
+
+  /** One task's routes to one output in an epoch, and the number of the first. */
+  private record Writer(int firstRoute, List<KeyedLines> routes) {
+    /** Gives production's lines or the run's, in their order. */
+    void forEach(boolean was, LineAction action) throws IOException {
+      int[] turn = {0};
+      KeyedLines.read(
+          routes,
+          (route, line) -> {
+            if (was ? line.was() : line.is()) {
+              action.accept(turn[0]++, firstRoute + route, line);
+            }
+          });
+    }
+  }
+
   private static final int LINES_AT_ONCE = 2048;
 
   private final KeyTable table;
@@ -48,6 +68,9 @@ final class KeyChanges implements Closeable {
   private final Spool listed;
 
   private long listedKeys;
+
+  /** Whether either side has a key that several tasks wrote in the epoch that is being added. */
+  private boolean hasContests;
 
   private final KeySpaces spaces;
   private final SharedRows sharedRows;
@@ -71,9 +94,10 @@ final class KeyChanges implements Closeable {
     this.listed = new Spool(scratch);
   }
 
-  /** Takes the next epoch's routes. Where several tasks write a key, the later counts as last. */
+  /** Takes the next epoch's routes. */
   void addEpoch(List<ChangedLines> all) throws IOException {
     int firstOfEpoch = routes.size();
+    hasContests = false;
     var byWriter =
         all.stream()
             .filter(it -> !it.keyed.isEmpty())
@@ -82,12 +106,17 @@ final class KeyChanges implements Closeable {
                     it -> List.of(it.operator, it.task, it.ids.output()),
                     LinkedHashMap::new,
                     toList()));
+    Map<String, List<Writer>> byOutput = new LinkedHashMap<>();
     for (List<ChangedLines> own : byWriter.values()) {
       int writer = routes.size();
       own.forEach(it -> routes.add(it.ids));
+      List<KeyedLines> lines = own.stream().map(it -> it.keyed).toList();
+      byOutput
+          .computeIfAbsent(own.getFirst().output(), _ -> new ArrayList<>())
+          .add(new Writer(writer, lines));
       List<Routed> batch = new ArrayList<>();
-      KeyedLines.drain(
-          own.stream().map(it -> it.keyed).toList(),
+      KeyedLines.read(
+          lines,
           (route, line) -> {
             batch.add(new Routed(writer + route, line));
             if (batch.size() == LINES_AT_ONCE
@@ -96,6 +125,50 @@ final class KeyChanges implements Closeable {
             }
           });
       drain(batch, writer, firstOfEpoch);
+    }
+    for (List<Writer> writers : byOutput.values()) {
+      if (writers.size() > 1 && hasContests) {
+        settle(writers, true);
+        settle(writers, false);
+      }
+    }
+    for (ChangedLines route : all) {
+      route.keyed.delete();
+    }
+  }
+
+  /** Makes the winner of each key that several tasks wrote its last line, on one side. */
+  private void settle(List<Writer> writers, boolean was) throws IOException {
+    KeyContest contest =
+        KeyContest.among(taker -> {
+          for (Writer writer : writers) {
+            writer.forEach(
+                was,
+                (turn, _, line) ->
+                    taker.row(writer.firstRoute, turn, line.key().low(), line.position()));
+          }
+        });
+    for (Writer writer : writers) {
+      if (contest.hasOvertakers(writer.firstRoute)) {
+        writer.forEach(
+            was,
+            (turn, route, line) -> {
+              if (contest.overtakes(writer.firstRoute, turn)) {
+                makeLast(line, route, was);
+              }
+            });
+      }
+    }
+  }
+
+  private void makeLast(KeyedLines.Line line, int route, boolean was) {
+    Row row = table.select(line.key());
+    if (was) {
+      row.wasLast = line.hash();
+      table.put(row);
+    } else {
+      row.isLast = line.hash();
+      setLast(row, route, line.number(), line.change(), line.text());
     }
   }
 
@@ -115,11 +188,13 @@ final class KeyChanges implements Closeable {
       spellings.note(routes.get(route).space(), line.key(), line.text());
       row = table.select(line.key());
     }
+    hasContests |= row.route >= firstOfEpoch && row.route < writer;
     if (line.was()) {
       row.was = Hashing.xxh3_64().hashLongLongToLong(row.was, line.hash());
       row.wasLast = line.hash();
       row.contested = row.wasWriter == writer ? row.contested : row.wasWriter >= firstOfEpoch;
       row.wasWriter = writer;
+      hasContests |= row.contested;
     }
     if (line.is()) {
       row.is = Hashing.xxh3_64().hashLongLongToLong(row.is, line.hash());

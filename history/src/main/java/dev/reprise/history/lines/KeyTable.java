@@ -31,7 +31,9 @@ final class KeyTable implements AutoCloseable {
     /** The first of the routes to this output of the task and epoch of production's last line. */
     int wasWriter = NONE;
 
-    /** Whether another task wrote the key in that epoch too, so that either may have been last. */
+    /**
+     * Whether another task wrote the key in that epoch too, so that the order of reading decided.
+     */
     boolean contested;
 
     /** Whether any event writes the key in another way than it did. */

@@ -10,10 +10,10 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,22 +28,40 @@ final class KeyedLines implements Closeable {
    *
    * @param number that of production's line at its place on the route
    * @param change its number among the route's changes, or {@link #UNCHANGED}
+   * @param position when the source record that led to it was read
    * @param text lacks its line feed, and is empty unless corrections are to be written
    */
   record Line(
-      OutputKey key, boolean was, boolean is, long number, int change, long hash, Bytes text) {}
+      OutputKey key,
+      boolean was,
+      boolean is,
+      long number,
+      int change,
+      long position,
+      long hash,
+      Bytes text) {}
 
   interface Listener {
     void line(int route, Line line) throws IOException;
+  }
+
+  private static final class Turns {
+    long[] all = {};
+    private int count;
+
+    void add(long turn) {
+      all = count < all.length ? all : Arrays.copyOf(all, 2 * count + 16);
+      all[count++] = turn;
+    }
   }
 
   private final Spool spool;
   private final boolean keepsTexts;
 
   /** Each line's place among all of its task's, if the task has several routes to the output. */
-  private LongStream.Builder wasTurns = LongStream.builder();
+  private Turns wasTurns = new Turns();
 
-  private LongStream.Builder isTurns = LongStream.builder();
+  private Turns isTurns = new Turns();
   private long count;
 
   KeyedLines(Scratch scratch, boolean keepsTexts) {
@@ -57,7 +75,14 @@ final class KeyedLines implements Closeable {
 
   /** {@code ownNumber} counts the run's lines on the route, as {@code number} does production's. */
   void add(
-      OutputKey key, boolean was, boolean is, long number, long ownNumber, int change, Bytes line)
+      OutputKey key,
+      boolean was,
+      boolean is,
+      long number,
+      long ownNumber,
+      int change,
+      long position,
+      Bytes line)
       throws IOException {
     count++;
     DataOutputStream out = spool.out();
@@ -67,6 +92,7 @@ final class KeyedLines implements Closeable {
     out.writeBoolean(is);
     out.writeLong(number);
     out.writeInt(change);
+    out.writeLong(position);
     out.writeLong(Hashing.xxh3_64().hashBytesToLong(line.array(), line.from(), line.length()));
     int kept = keepsTexts ? line.length() - 1 : 0;
     out.writeInt(kept);
@@ -77,8 +103,8 @@ final class KeyedLines implements Closeable {
     return count == 0;
   }
 
-  /** Empties one task's routes to one output. Each side's lines come in the order of writing. */
-  static void drain(List<KeyedLines> routes, Listener listener) throws IOException {
+  /** Reads one task's routes to one output. Each side's lines come in the order of writing. */
+  static void read(List<KeyedLines> routes, Listener listener) throws IOException {
     if (routes.size() == 1) {
       try (var cursor = routes.getFirst().new Cursor(0, new long[0])) {
         while (cursor.next()) {
@@ -89,10 +115,11 @@ final class KeyedLines implements Closeable {
       merge(routes, true, listener);
       merge(routes, false, listener);
     }
-    for (KeyedLines route : routes) {
-      route.spool.delete();
-      route.forgetTurns();
-    }
+  }
+
+  void delete() throws IOException {
+    spool.delete();
+    forgetTurns();
   }
 
   private static void merge(List<KeyedLines> routes, boolean was, Listener listener)
@@ -101,7 +128,7 @@ final class KeyedLines implements Closeable {
     var heads = new PriorityQueue<Cursor>(Comparator.comparingLong(it -> it.turn(was)));
     try {
       for (KeyedLines route : routes) {
-        long[] turns = (was ? route.wasTurns : route.isTurns).build().toArray();
+        long[] turns = (was ? route.wasTurns : route.isTurns).all;
         all.add(route.new Cursor(all.size(), turns));
         if (all.getLast().nextOn(was)) {
           heads.add(all.getLast());
@@ -110,7 +137,8 @@ final class KeyedLines implements Closeable {
       for (Cursor first; (first = heads.poll()) != null; ) {
         Line it = first.line();
         listener.line(
-            first.route, new Line(it.key, was, !was, it.number, it.change, it.hash, it.text));
+            first.route,
+            new Line(it.key, was, !was, it.number, it.change, it.position, it.hash, it.text));
         if (first.nextOn(was)) {
           heads.add(first);
         }
@@ -123,8 +151,8 @@ final class KeyedLines implements Closeable {
   }
 
   private void forgetTurns() {
-    wasTurns = LongStream.builder();
-    isTurns = LongStream.builder();
+    wasTurns = new Turns();
+    isTurns = new Turns();
   }
 
   @Override
@@ -162,6 +190,7 @@ final class KeyedLines implements Closeable {
               in.readBoolean(),
               in.readLong(),
               in.readInt(),
+              in.readLong(),
               in.readLong(),
               Bytes.of(in.readNBytes(in.readInt())));
       return true;

@@ -35,7 +35,7 @@ class ChannelCursorTest {
       log(Inbox.WOKE, 0);
       assertThat(channel.isAwake()).isTrue();
 
-      var unsent = new Passage.Sent(records, 0, Bytes.EMPTY, new long[0], 2, -1);
+      var unsent = new Passage.Sent(records, 0, Bytes.EMPTY, new long[0], new long[0], 2, -1);
       begin(traffic, records == 0 ? List.of() : List.of(unsent));
       log(200, records);
       log(IDLE, 0);

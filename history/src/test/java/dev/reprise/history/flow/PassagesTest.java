@@ -22,6 +22,7 @@ class PassagesTest {
             n % 3,
             Bytes.of(new byte[n % 11]),
             Arrays.copyOf(new long[] {-n, Long.MAX_VALUE}, n % 3),
+            Arrays.copyOf(new long[] {n, 7L * n}, n % 3),
             n / 7,
             n - 1);
   }
@@ -33,6 +34,7 @@ class PassagesTest {
             it.count(),
             it.records(),
             Arrays.toString(it.stamps()),
+            Arrays.toString(it.positions()),
             it.clock(),
             it.cause())
         : requireNonNull(passage);
