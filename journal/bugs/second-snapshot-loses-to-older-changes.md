@@ -6,4 +6,4 @@
 - **Fix.** `Changelogs.acrossFolders` notes whether a key's oldest change updates or deletes a row that it has not seen. If so, the snapshot is that row. Otherwise it is a new one, and counts until its own folder changes it.
 - **Test.** Six more cases of `ChangeStreamsTest.aKeysChangesMayLieInSeveralPartitions`, of which three failed before.
 - **Cost.** Such a key keeps one more flag. With no time, the order is still inferred: a new snapshot loses if the key's history began with an update or a deletion.
-- **Still open.** `faults/known/sql/second-snapshot-loses-to-an-older-update.sh` shows that for an update. No fix was tried.
+- **What it left.** `second-snapshot-loses-to-an-older-update.sh` showed that for an update, until [the old row was compared with the snapshot](../order-of-changes-in-files.md).

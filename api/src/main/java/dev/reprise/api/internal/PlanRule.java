@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * those alone need no rule, and reach a script when it is next compiled.
  */
 public enum PlanRule {
+  /** A folder of changes with a primary key. Each key's last change is kept, with its time. */
+  TIMES_ORDER_FILES(2, "a change's time counts for more than the name of its file"),
+
   /** Arithmetic, sums and casts whose result does not fit its type. */
   OVERFLOW_STOPS(2, "an overflow stops the script, where it used to wrap or give NULL");
 

@@ -2,6 +2,7 @@ package dev.reprise.engine.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.internal.CurrentPartition;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
@@ -9,6 +10,7 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Rule;
 import dev.reprise.effects.AnswerPending;
 import dev.reprise.effects.Redirected;
@@ -60,7 +62,7 @@ public final class SourceTask implements Task {
   private final boolean timed;
 
   /** A script gives its tombstones the time 0, and those keep no partition awake. */
-  private final boolean zeroIsNoTime;
+  private final boolean scripted;
 
   private final boolean explainsLines;
   private final long watermarkDelay;
@@ -100,7 +102,7 @@ public final class SourceTask implements Task {
     this.explainsLines = start.follows(Rule.DECODING) && operator.encoding() == null;
     var eventTime = source.eventTime();
     this.timed = eventTime != null;
-    this.zeroIsNoTime = Scripted.class.isAssignableFrom(dataflow.definedBy());
+    this.scripted = Scripted.class.isAssignableFrom(dataflow.definedBy());
     this.watermarkDelay =
         eventTime == null
             ? 0
@@ -200,6 +202,10 @@ public final class SourceTask implements Task {
     boolean ordered = chunk.then() != Then.UNORDERED;
     long held = chunk.then() == Then.RAISED ? Math.max(reached, chunk.offset()) : reached;
     readingAlone = ordered && watermarkDelay > 0 && isAlone(chunk.partition());
+    if (scripted) {
+      byte[] id = name.getBytes(UTF_8);
+      CurrentPartition.set(ordered ? Keys.hash(id, 0, id.length) : CurrentPartition.UNORDERED);
+    }
     reached = handleLines(name, chunk, held);
     readingAlone = false;
     highest = Math.max(highest, EndOfInput.last(ordered ? reached : held));
@@ -264,7 +270,7 @@ public final class SourceTask implements Task {
           checkLate(name, allowed + watermarkDelay, passed);
         }
         reached = Math.max(reached, allowed);
-        sawATime |= !zeroIsNoTime || allowed + watermarkDelay != 0;
+        sawATime |= !scripted || allowed + watermarkDelay != 0;
       }
       if (outbox.trace().on()) {
         outbox.trace().endLine();

@@ -333,8 +333,9 @@ final class Translator implements Translation {
   }
 
   private RowFlow normalize(PlanStep.Normalize step, boolean upsertsWillDo) {
-    if (!step.folders().isEmpty()) {
-      return acrossFolders(step, (PlanStep.Scan) step.input());
+    boolean inFiles = step.need() == PlanStep.Normalize.Need.UNORDERED;
+    if (inFiles || !step.folders().isEmpty()) {
+      return acrossFolders(step, (PlanStep.Scan) step.input(), inFiles && upsertsWillDo);
     }
     RowFlow upserts = upserts(step.input(), new TreeSet<>(step.key()));
     if (upsertsWillDo) {
@@ -356,24 +357,28 @@ final class Translator implements Translation {
         .withRoles(upserts.roles(), null);
   }
 
-  private RowFlow acrossFolders(PlanStep.Normalize step, PlanStep.Scan scan) {
-    RowFlow untimed = translate(scan);
-    RowFlow changes = requireNonNull(readers.get(scan.table())).reader.scanWithTimes(scan);
+  private RowFlow acrossFolders(PlanStep.Normalize step, PlanStep.Scan scan, boolean upserts) {
+    RowFlow plain = translate(scan);
+    RowFlow changes = requireNonNull(readers.get(scan.table())).reader.scanWithOrigins(scan);
     List<JavaValue> values = changes.row().values("r");
+    int columns = scan.fields().size();
     String name = operator("latest", "each key's row");
     correctRetractions.add(name);
     return flow(
-            untimed.row(),
-            "FolderChanges.acrossFolders(%s, %s, r -> %s, r -> %s, %s).map(%s, r -> %s)"
+            plain.row(),
+            "new FolderChanges<>(%s, r -> new FolderChanges.Origin(Arrays.asList(new Object[] {%s}), %s)).rows(%s, %s, %s, %s, %s, r -> %s)"
                 .formatted(
+                    changes.row().token(),
+                    JavaSource.list(step.folders().stream().map(values::get).toList()),
+                    JavaSource.list(values.subList(columns, values.size())),
                     RowKey.keyBy(changes, step.key()),
                     name,
-                    RowKey.of(changes.row(), step.folders(), RowKey.type(changes, step.folders())),
-                    values.getLast(),
-                    changes.row().token(),
-                    untimed.row().token(),
-                    untimed.row().create(values.subList(0, values.size() - 1), "r.weight()")))
-        .withRoles(untimed.roles(), null);
+                    upserts,
+                    !settings.stateTtl().isZero(),
+                    plain.row().token(),
+                    plain.row().create(values.subList(0, columns), "1")))
+        .withRoles(plain.roles(), null)
+        .asUpserts(upserts);
   }
 
   /**

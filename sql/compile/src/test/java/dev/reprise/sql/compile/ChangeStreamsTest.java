@@ -28,6 +28,15 @@ class ChangeStreamsTest {
       CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, n INT, ts TIMESTAMP_LTZ(3) METADATA FROM 'source.timestamp')
         WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
       """;
+  private static final String COPY =
+      TABLE
+          + "CREATE TABLE o (id INT PRIMARY KEY NOT ENFORCED, n INT) WITH ('connector' = 'url',"
+          + " 'url' = 'own://o'); INSERT INTO o SELECT id, n FROM t";
+  private static final String BY_FOLDER =
+      TABLE.replace("WITH", "PARTITIONED BY (p) WITH").replace("n INT", "n INT, p STRING")
+          + "SELECT n FROM t";
+  private static final List<SqlScript> PARTITIONED =
+      List.of(SqlScript.of(BY_FOLDER, 1), SqlScript.of(BY_FOLDER));
 
   /**
    * Unless the history is exact, runs of its events are repeated, and deletions have only a key.
@@ -76,7 +85,6 @@ class ChangeStreamsTest {
     }
   }
 
-  /** Each change is its folder, its operation, its value, and any time that Debezium gave it. */
   @ParameterizedTest
   @CsvSource({
     "a c 2;b c 1;b d 1, 2",
@@ -90,9 +98,12 @@ class ChangeStreamsTest {
     "a c 2 30;b r 1 0;b d 1 20, 2",
     "a c 2 30;b r 1;b d 1 20, 2",
     "a c 2 0;b c 1 0;b d 1 0, 2",
-    "a u 2 30;b r 1 0, 2",
-    "a d 2 30;b r 1 0, 0",
-    "a c 2 30;b d 1 20;c r 1 0, 2",
+    "a u 2 30 1;b r 1 0, 2",
+    "a d 2 30 1;b r 1 0, 0",
+    "a c 2 30;b d 1 20 1;c r 1 0, 2",
+    "a u 2 30 5;b r 9 0, 9",
+    "a c 3 60;b r 1 0;c u 2 40 1;c d 2 50 2, 3",
+    "a u 2 30;b r 1 0;c c 3 10, 1",
     "a c 2 30;b r 1 0, 1",
     "a c 2 30;a d 2 40;b r 1, 1",
     "a r 3 0;b u 2 30;c r 1 0, 1",
@@ -107,27 +118,56 @@ class ChangeStreamsTest {
     "a c 2 30;b c 1 10;b d 1 20, 2"
   })
   void aKeysChangesMayLieInSeveralPartitions(String changes, int last) {
-    String table =
-        TABLE.replace("WITH", "PARTITIONED BY (p) WITH").replace("n INT", "n INT, p STRING");
-    try (var test = TestPipeline.of(SqlScript.of(table + "SELECT n FROM t"))) {
-      for (String change : changes.split(";", -1)) {
-        String[] words = change.split(" ", -1);
-        String value =
-            "{\"op\":\"%s\",\"before\":{\"id\":1},\"after\":{\"id\":1,\"n\":%s},\"ts_ms\":%s}"
-                .formatted(words[1], words[2], words.length > 3 ? words[3] : "null");
-        test.send(
-            "t",
-            new Message(
-                null,
-                value.getBytes(UTF_8),
-                List.of(new Message.Header("p", words[0].getBytes(UTF_8))),
-                0));
+    for (SqlScript script : PARTITIONED) {
+      try (var test = TestPipeline.of(script)) {
+        assertThat(total(send(test, changes).finish())).isEqualTo(last);
       }
-      assertThat(
-              test.lines("result").stream()
-                  .mapToInt(it -> Integer.parseInt(it.replaceAll("[^-\\d]", "")))
-                  .sum())
-          .isEqualTo(last);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a u 2 30;b r 1 0", "a d 2 30;b r 1 0", "a c 2 30;b d 1 20;c r 1 0"})
+  void aSnapshotThatCouldBeFirstOrLastStopsThePipelineAtItsEnd(String changes) {
+    try (var test = TestPipeline.of(PARTITIONED.getLast())) {
+      send(test, changes).run();
+      assertThatThrownBy(test::finish).hasMessageContaining("nothing says which came first");
+    }
+  }
+
+  /**
+   * Each change is its folder, its operation, its value, any time that Debezium gave it, and the
+   * value before it if that is known.
+   */
+  private static TestPipeline send(TestPipeline test, String changes) {
+    for (String change : changes.split(";", -1)) {
+      String[] words = (change + " null null").split(" ", -1);
+      String value =
+          "{\"op\":\"%s\",\"after\":{\"id\":1,\"n\":%s},\"ts_ms\":%s,\"before\":{\"id\":1,\"n\":%s}}"
+              .formatted(words[1], words[2], words[3], words[4]);
+      var folder = new Message.Header("p", words[0].getBytes(UTF_8));
+      test.send("t", new Message(null, value.getBytes(UTF_8), List.of(folder), 0));
+    }
+    return test;
+  }
+
+  private static int total(TestPipeline test) {
+    return test.lines("result").stream()
+        .mapToInt(it -> Integer.parseInt(it.replaceAll("[^-\\d]", "")))
+        .sum();
+  }
+
+  @Test
+  void aCopyGoesByTheTimesOfFilesAndByTheOrderOfTheirLines() {
+    String update =
+        "{\"op\":\"u\",\"before\":{\"id\":1},\"after\":{\"id\":1,\"n\":%d},\"ts_ms\":%<d}";
+    try (var test = TestPipeline.of(SqlScript.of(COPY)).partitions("t", 2)) {
+      for (int n : List.of(10, 8, 9, 12, 11)) {
+        var line = Message.of(update.formatted(n).getBytes(UTF_8));
+        test.send("t", n == 10 ? 0 : 1, List.of(line)).run();
+      }
+      assertThat(test.lines("o"))
+          .map(it -> it.replaceAll(".*\"n\\W+(\\d+).*", "$1"))
+          .containsExactly("10", "12", "11");
     }
   }
 
@@ -168,9 +208,10 @@ class ChangeStreamsTest {
   @Test
   void aCopyByTheTablesOwnKeyKeepsNoRowsAndSoCarriesOn() {
     String copy =
-        TABLE
-            + "CREATE TABLE o (id INT PRIMARY KEY NOT ENFORCED, n INT) WITH ('connector' = 'url',"
-            + " 'url' = 'own://o'); INSERT INTO o SELECT id, n FROM t";
+        COPY.replace(
+            "'filesystem', 'path' = 't'",
+            "'kafka', 'topic' = 't', 'properties.group.id' = 'g', 'properties.bootstrap.servers' ="
+                + " 'broker:9092'");
     try (var test = TestPipeline.of(SqlScript.of(EXACT + copy))) {
       test.sendLines("t", "{\"op\":\"c\",\"after\":{\"id\":1}}").run().upgrade(SqlScript.of(copy));
       assertThat(test.sendLines("t", "{\"op\":\"c\",\"after\":{\"id\":2}}").lines("o")).hasSize(2);

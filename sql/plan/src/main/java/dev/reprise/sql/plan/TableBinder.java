@@ -41,7 +41,11 @@ final class TableBinder {
   static PlanStep rows(Table table, ScriptSettings settings) {
     var origin = new StepOrigin(table.place(), table.name());
     PlanStep rows = PlanStep.Scan.whole(table);
-    if (table.changes() == Table.Changes.UPSERTS
+    if (table.ordersFilesByTime(settings)) {
+      rows =
+          new PlanStep.Normalize(
+              origin, rows, table.primaryKey(), PlanStep.Normalize.Need.UNORDERED);
+    } else if (table.changes() == Table.Changes.UPSERTS
         || (table.changes() == Table.Changes.RETRACTIONS
             && Boolean.TRUE.equals(settings.repeatsChanges()))) {
       if (table.primaryKey().isEmpty()) {

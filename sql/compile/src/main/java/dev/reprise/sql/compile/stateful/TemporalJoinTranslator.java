@@ -105,7 +105,7 @@ final class TemporalJoinTranslator {
         || rank.order().size() != 1
         || !rank.order().getFirst().descending()
         || !rank.partition().containsAll(Rex.used(List.of(calc.condition())))) {
-      return t.upserts(table, key);
+      return t.upserts(withAllVersions(table), key);
     }
     List<RexNode> columns =
         PlanStep.concat(
@@ -120,6 +120,20 @@ final class TemporalJoinTranslator {
       throw notVersioned();
     }
     return all.withRoles(Map.of(time, all.role(time)), null);
+  }
+
+  /** A folder's changes are taken as they come, since the latest alone would not do. */
+  private static PlanStep withAllVersions(PlanStep step) {
+    return switch (step) {
+      case PlanStep.Calc it ->
+          new PlanStep.Calc(
+              it.origin(), withAllVersions(it.input()), it.condition(), it.values(), it.names());
+      case PlanStep.Normalize it when !it.folders().isEmpty() ->
+          throw SqlRefused.unsupported(
+              Place.UNKNOWN, "a versioned table that is partitioned by more than its key");
+      case PlanStep.Normalize it when it.need() == PlanStep.Normalize.Need.UNORDERED -> it.input();
+      default -> step;
+    };
   }
 
   /** Whether a filter may pass one version of a key and not the next. */

@@ -107,13 +107,11 @@ final class DebeziumEnvelope {
         : value;
   }
 
-  /**
-   * When Debezium sent the change. Only Debezium takes snapshots, so their rows always have one.
-   */
+  /** When Debezium sent the change, as {@code FolderChanges.time} gives that. */
   JavaValue time(String record) {
     return JavaValue.nullable(
-        "Truths.<Long>orElse(%s, () -> Truths.<Long>orElse(%s, () -> \"r\".equals(%s) ? Long.valueOf(FolderChanges.UNTIMED_SNAPSHOT) : null))"
-            .formatted(get(record, "ts_ms"), get(record, "source.ts_ms"), get(record, "op")),
+        "FolderChanges.time(%s, %s, %s)"
+            .formatted(get(record, "op"), get(record, "ts_ms"), get(record, "source.ts_ms")),
         SqlTypes.of(SqlTypeName.BIGINT));
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -69,12 +70,17 @@ final class FormattedSource implements RecordSource {
             ? List.of()
             : table.partitionColumns();
     layout = MessageLayout.of(table, options, kafka).without(inPath);
+    boolean needsOrder =
+        table.ordersFilesByTime(translation.settings())
+            || (!inPath.isEmpty()
+                && table.hasKeyedChanges()
+                && translation.settings().repeatsChanges() == null);
     rows =
         new WireRecord(
             translation.source(),
             connector.inputFormat(options, translation).forReading(),
             layout.value(),
-            NeededFields.by(scans));
+            needsOrder ? NeededFields.ALL : NeededFields.by(scans));
     boolean needsKeys =
         table.changes() == Table.Changes.UPSERTS || !layout.value().containsAll(layout.key());
     keys = needsKeys ? layout.keyRecord(options, translation) : null;
@@ -84,9 +90,7 @@ final class FormattedSource implements RecordSource {
     envelope =
         table.changes() == Table.Changes.RETRACTIONS
             ? DebeziumEnvelope.toRead(
-                rows,
-                metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata)
-                    || (!inPath.isEmpty() && !table.primaryKey().isEmpty()))
+                rows, metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata) || needsOrder)
             : null;
     whole = keys != null || !inPath.isEmpty() || (kafka && !metadata.isEmpty());
   }
@@ -167,8 +171,41 @@ final class FormattedSource implements RecordSource {
             .formatted(layout.value().containsAll(layout.key()) ? " && v == null" : "");
   }
 
+  /** When the record's changes were sent, as {@code FolderChanges.Origin} has it. */
   JavaValue timeOfChange() {
     return Objects.requireNonNull(envelope).time(value());
+  }
+
+  /**
+   * For each of the record's {@link #changes} as upserts, the row of {@code FolderChanges.Origin}.
+   * It covers every column, so that all queries of a table see the same rows.
+   */
+  List<JavaValue> fingerprints(PlanStep.Scan scan) {
+    DebeziumEnvelope change = Objects.requireNonNull(envelope);
+    String before = fingerprint(change.get(value(), "before"));
+    String added =
+        "(Objects.equals(%s, FolderChanges.UNTIMED_SNAPSHOT) ? %s : \"u\".equals(%s) && !(%s) ? %s : null)"
+            .formatted(
+                timeOfChange(),
+                fingerprint(change.get(value(), "after")),
+                change.get(value(), "op"),
+                changes(scan, true).getFirst().condition(),
+                before);
+    return Stream.of(before, added)
+        .map(it -> JavaValue.nullable(it, SqlTypes.of(SqlTypeName.BIGINT)))
+        .toList();
+  }
+
+  private String fingerprint(JavaValue wire) {
+    List<String> key =
+        table.primaryKey().stream().map(it -> table.stored().get(it).name().text()).toList();
+    List<JavaValue> others =
+        IntStream.range(0, rows.row.fields().size())
+            .filter(it -> !key.contains(rows.row.fields().get(it).name()))
+            .mapToObj(it -> rows.row.get(wire.code(), it))
+            .toList();
+    return "Long.valueOf(FolderChanges.fingerprint(Arrays.asList(new Object[] {%s})))"
+        .formatted(JavaSource.list(others));
   }
 
   private String value() {

@@ -2,6 +2,7 @@ package dev.reprise.sql.compile.tables;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -15,6 +16,7 @@ import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Pruner;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -133,21 +135,36 @@ public final class TableReader {
 
   /** {@code upserts} is whether the consumer keeps only the latest row of each primary key. */
   public RowFlow scan(PlanStep.Scan scan, boolean upserts) {
-    return rows(scan, upserts, List.of());
+    return rows(scan, upserts, List.of(), List.of(List.of(), List.of()));
   }
 
-  /** A change stream's rows, with a last column that says when each change was sent, or is NULL. */
-  public RowFlow scanWithTimes(PlanStep.Scan scan) {
-    return rows(scan, false, List.of(((FormattedSource) records).timeOfChange()));
+  /**
+   * A folder's changes as upserts, with three more columns: the file, the time and the row of
+   * {@code FolderChanges.Origin}.
+   */
+  public RowFlow scanWithOrigins(PlanStep.Scan scan) {
+    var source = (FormattedSource) records;
+    JavaValue time = source.timeOfChange();
+    JavaValue file =
+        JavaValue.nullable(
+            table.ordersFilesByTime(translation.settings()) ? "CurrentPartition.id()" : "null",
+            time.type());
+    return rows(
+        scan,
+        true,
+        Stream.of(Scripted.OPTIONAL_FIELD + "file", "change_time", Scripted.OPTIONAL_FIELD + "row")
+            .map(it -> new Field(it, time.type()))
+            .toList(),
+        source.fingerprints(scan).stream().map(row -> List.of(file, time, row)).toList());
   }
 
-  private RowFlow rows(PlanStep.Scan scan, boolean upserts, List<JavaValue> times) {
+  /** {@code addedValues} has the values of the {@code added} columns in each kind of change. */
+  private RowFlow rows(
+      PlanStep.Scan scan, boolean upserts, List<Field> added, List<List<JavaValue>> addedValues) {
     if (table.changes() == Table.Changes.RETRACTIONS && table.primaryKey().isEmpty()) {
       refuseMetadataOfChanges(scan);
     }
-    boolean tombstones =
-        table.changes() == Table.Changes.UPSERTS
-            || ((upserts || !times.isEmpty()) && deletesByKey());
+    boolean tombstones = table.changes() == Table.Changes.UPSERTS || (upserts && deletesByKey());
     List<Field> declared = scan.fields();
     List<Field> fields =
         IntStream.range(0, declared.size())
@@ -159,18 +176,17 @@ public final class TableReader {
     RowClass row =
         translation
             .source()
-            .record(
-                PlanStep.concat(
-                    fields, times.stream().map(it -> new Field("change_time", it.type())).toList()),
-                table.changes() != Table.Changes.INSERTS);
+            .record(PlanStep.concat(fields, added), table.changes() != Table.Changes.INSERTS);
     var body = new StringJoiner(" ");
+    Iterator<List<JavaValue>> more = addedValues.iterator();
     for (RecordSource.Change change : records.changes(scan, upserts)) {
       List<JavaValue> values = checked(change, isTombstone(change) ? fields : declared);
       body.add(
           "if (%s) out.emit(%s);"
               .formatted(
                   change.condition(),
-                  row.create(PlanStep.concat(values, times), change.retracts() ? "-1" : "1")));
+                  row.create(
+                      PlanStep.concat(values, more.next()), change.retracts() ? "-1" : "1")));
     }
     return translation
         .flow(row, "%s.flatMap(%s, (r, out) -> { %s })".formatted(variable, row.token(), body))

@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.catalog;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.Statement;
 import java.time.Duration;
@@ -106,6 +107,16 @@ public record Table(
     return options.get("format", options.get("value.format", "")).equalsIgnoreCase("debezium-json")
         ? Changes.RETRACTIONS
         : Changes.INSERTS;
+  }
+
+  /**
+   * Whether the times of its changes order its files. Otherwise they order at most its partitions.
+   */
+  public boolean ordersFilesByTime(ScriptSettings settings) {
+    return hasKeyedChanges()
+        && options().get("connector", "").equalsIgnoreCase("filesystem")
+        && !Boolean.FALSE.equals(settings.repeatsChanges())
+        && settings.follows(PlanRule.TIMES_ORDER_FILES);
   }
 
   /** Whether it is a change stream in which each key's changes must stay in order. */

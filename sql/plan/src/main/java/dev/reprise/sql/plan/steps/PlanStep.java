@@ -93,6 +93,8 @@ public sealed interface PlanStep {
       DECLARED,
       /** The table's own retractions may be repeated, or may have only the key. */
       INEXACT,
+      /** They are also in files, which need not be read in the order of their times. */
+      UNORDERED,
       /** They are exact but for their metadata, so the step goes if that is not used. */
       METADATA
     }
@@ -106,11 +108,12 @@ public sealed interface PlanStep {
         step = unary.input();
       }
       List<String> named =
-          need == Need.INEXACT && step instanceof Scan scan
+          (need == Need.INEXACT || need == Need.UNORDERED) && step instanceof Scan scan
               ? scan.table().partitionColumns()
               : List.of();
-      return Rex.range(0, fields().size()).stream()
-          .filter(it -> named.contains(fields().get(it).name()) && !key.contains(it))
+      return named.stream()
+          .map(Calcs.names(this)::indexOf)
+          .filter(it -> it >= 0 && !key.contains(it))
           .toList();
     }
 

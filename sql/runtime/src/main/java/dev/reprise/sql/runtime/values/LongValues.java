@@ -19,6 +19,7 @@ public final class LongValues {
   private static final int LONGEST_TEXT = 1000;
   private static final int MOST_ROW_BYTES = 32_000;
   private static final int MOST_NUMBER_BYTES = 24;
+  private static final long ODD_CONSTANT = 0x9E3779B97F4A7C15L;
 
   private LongValues() {}
 
@@ -64,6 +65,23 @@ public final class LongValues {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** A cheaper {@link #digest}, of 64 bits. */
+  public static long fingerprint(@Nullable Object value) {
+    return switch (value) {
+      case null -> 1;
+      case byte[] bytes -> fingerprint(HexFormat.of().formatHex(bytes));
+      case Map<?, ?> _ -> parts(value).stream().mapToLong(LongValues::fingerprint).sum();
+      case ScriptRow _, List<?> _, Map.Entry<?, ?> _ ->
+          parts(value).stream().mapToLong(LongValues::fingerprint).reduce(2, LongValues::mix);
+      default -> value.toString().chars().asLongStream().reduce(3, LongValues::mix);
+    };
+  }
+
+  private static long mix(long hash, long next) {
+    long product = (hash * ODD_CONSTANT + next) * ODD_CONSTANT;
+    return product ^ (product >>> 32);
   }
 
   private static Collection<?> parts(Object value) {

@@ -1,0 +1,155 @@
+package dev.reprise.sql.compile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Message;
+import dev.reprise.junit.TestPipeline;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Divides a random history of each key among folders and files, and requires the table to end as
+ * the histories do. {@code -Dchanges.seeds=N} tries more of them.
+ */
+class FolderChangesModelTest {
+  private static final int KEYS = 400;
+  private static final int STEPS = 12;
+  private static final int FOLDERS = 4;
+
+  enum Layout {
+    /** One folder, whose files' names say nothing of their order. */
+    FLAT,
+    /** A folder for each stretch of time. A later snapshot may replace a row. */
+    BY_DATE,
+    /** A row lies in a folder that it may leave, by an update or by a deletion and a creation. */
+    BY_REGION
+  }
+
+  private record Row(int v, int folder) {}
+
+  private final Map<String, List<Message>> files = new TreeMap<>();
+  private final List<Integer> fileNames = new ArrayList<>();
+  private int written;
+
+  @ParameterizedTest
+  @CsvSource({
+    "FLAT, 2, v",
+    "BY_DATE, 1, v",
+    "BY_DATE, 2, v",
+    "BY_DATE, 2, 0",
+    "BY_REGION, 1, v",
+    "BY_REGION, 2, v",
+    "BY_REGION, 2, 0"
+  })
+  void theTableEndsAsItsHistoryDoes(Layout layout, int planVersion, String selected) {
+    SqlScript script =
+        SqlScript.of(
+            """
+            CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, v INT, p INT) %s
+              WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+            SELECT id, %s FROM t
+            """
+                .formatted(layout == Layout.FLAT ? "" : "PARTITIONED BY (p)", selected),
+            planVersion);
+    for (int seed = 0; seed < Integer.getInteger("changes.seeds", 3); seed++) {
+      var random = new Random(seed);
+      files.clear();
+      fileNames.clear();
+      for (int step = 0; step < STEPS; step++) {
+        fileNames.add(step);
+      }
+      if (planVersion > 1) {
+        Collections.shuffle(fileNames, random);
+      }
+      List<String> expected = new ArrayList<>();
+      for (int id = 0; id < KEYS; id++) {
+        int before = written;
+        Row last = writeHistory(id, layout, random);
+        if (last != null && written > before) {
+          expected.add(List.of(id, selected.equals("v") ? last.v : 0).toString());
+        }
+      }
+      try (var test = TestPipeline.of(script).partitions("t", files.size()).seed(seed)) {
+        int partition = 0;
+        for (List<Message> file : files.values()) {
+          test.send("t", partition++, file).run();
+        }
+        assertThat(ScriptCasesTest.folded(test.finish().lines("result")))
+            .as("seed %d", seed)
+            .containsExactlyInAnyOrderElementsOf(expected);
+      }
+    }
+  }
+
+  /** Each step has files of its own. Returns the row that is left. */
+  private @Nullable Row writeHistory(int id, Layout layout, Random random) {
+    Function<Integer, Row> fresh =
+        step ->
+            new Row(
+                step + 1,
+                switch (layout) {
+                  case FLAT -> 0;
+                  case BY_DATE -> step * FOLDERS / STEPS;
+                  case BY_REGION -> random.nextInt(FOLDERS);
+                });
+    Row row = random.nextBoolean() ? fresh.apply(0) : null;
+    // By date, the history may have begun before the table did.
+    if (row != null && (layout != Layout.BY_DATE || random.nextBoolean())) {
+      write(0, row.folder, change(id, "r", null, row, random.nextBoolean() ? 0L : null));
+    }
+    for (int step = 1; step < STEPS; step++) {
+      Row next = fresh.apply(step);
+      long time = 1000L * step;
+      int choice = random.nextInt(12);
+      if (choice > 5) {
+        continue;
+      } else if (choice == 0 && layout == Layout.BY_DATE && step % (STEPS / FOLDERS) == 0) {
+        write(step, next.folder, change(id, "r", null, next, 0L));
+        // Only names could order it among the changes of its own folder, so there are none.
+        row = next;
+        step += STEPS / FOLDERS - 1;
+        continue;
+      }
+      int from = row != null && layout == Layout.BY_REGION ? row.folder : next.folder;
+      if (row == null) {
+        write(step, next.folder, change(id, "c", null, next, time));
+      } else if (choice < 3) {
+        write(step, next.folder, change(id, "u", row, next, time));
+      } else {
+        write(step, from, change(id, "d", row, null, time));
+        if (choice < 5) {
+          write(step, next.folder, change(id, "c", null, next, time));
+        } else {
+          next = null;
+        }
+      }
+      row = next;
+    }
+    return row;
+  }
+
+  private void write(int step, int folder, String change) {
+    written++;
+    var header = new Message.Header("p", Integer.toString(folder).getBytes(UTF_8));
+    files
+        .computeIfAbsent("%d/%02d".formatted(folder, fileNames.get(step)), _ -> new ArrayList<>())
+        .add(new Message(null, change.getBytes(UTF_8), List.of(header), 0));
+  }
+
+  private static String change(
+      int id, String op, @Nullable Row before, @Nullable Row after, @Nullable Long time) {
+    Function<@Nullable Row, String> json =
+        row -> row == null ? "null" : "{\"id\":%d,\"v\":%d}".formatted(id, row.v);
+    return "{\"op\":\"%s\",\"before\":%s,\"after\":%s,\"ts_ms\":%s}"
+        .formatted(op, json.apply(before), json.apply(after), time);
+  }
+}
