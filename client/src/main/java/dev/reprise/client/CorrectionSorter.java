@@ -20,8 +20,6 @@ final class CorrectionSorter {
     @Nullable KeyMeaning meaning(String output) throws IOException;
 
     boolean hasOtherWriters(String output) throws IOException;
-
-    boolean mergesSpellings(String output) throws IOException;
   }
 
   interface Taker {
@@ -69,7 +67,6 @@ final class CorrectionSorter {
     if (meaning == KeyMeaning.APPEND) {
       count.left().merge(output, 1L, Long::sum);
     } else if (correction.has("lastValueUnknown")
-        || (correction.has("respelt") && places.mergesSpellings(output))
         || (undoesARow(correction) && places.hasOtherWriters(output))) {
       count.unknown().merge(output, 1L, Long::sum);
     } else if (isLast && merged.of(output).contains(correction.path("key").asText())) {

@@ -40,7 +40,6 @@ public record EndpointSurvey(
   /** As the methods of {@code Sink} say. A node of release 0.5.0 says nothing. */
   public record ForRepair(
       boolean keysReplace,
-      boolean mergesSpellings,
       boolean hasOtherWriters,
       @Nullable Long rowsSetAside,
       @Nullable List<@Nullable Long> keyHashes) {}

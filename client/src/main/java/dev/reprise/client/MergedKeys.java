@@ -24,7 +24,7 @@ final class MergedKeys {
   private static final int CHARACTERS_AT_ONCE = 500_000;
 
   interface Hasher {
-    /** As {@code Sink.keyHashes}. */
+    /** The hashes of what {@code Sink.storedKeys} gives. */
     @Nullable List<@Nullable Long> keyHashes(String output, List<String> keys) throws IOException;
   }
 

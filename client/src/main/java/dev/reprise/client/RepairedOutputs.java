@@ -78,12 +78,6 @@ final class RepairedOutputs implements CorrectionSorter.Places {
   }
 
   @Override
-  public boolean mergesSpellings(String output) throws IOException {
-    return submission.outputs().containsKey(output)
-        && ask(new Question(output, false)).mergesSpellings();
-  }
-
-  @Override
   public @Nullable List<@Nullable Long> keyHashes(String output, List<String> keys)
       throws IOException {
     return plan.rowsOf(output) == null ? null : survey(output, false, 0, keys).keyHashes();
@@ -123,6 +117,6 @@ final class RepairedOutputs implements CorrectionSorter.Places {
                 0)
             .ask(client)
             .repair(),
-        new EndpointSurvey.ForRepair(false, false, false, null, null));
+        new EndpointSurvey.ForRepair(false, false, null, null));
   }
 }

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -291,21 +292,35 @@ public interface Sink extends Closeable {
   }
 
   /**
-   * Whether the place may take two texts for one key, as it may if they differ in case. A repair
-   * then leaves alone each key that the pipeline has spelt in several ways.
+   * What {@link #storedKeys} answers with, unless that is overridden.
+   *
+   * @deprecated override {@link #storedKeys}
    */
-  default boolean mergesSpellings(@Nullable RowSchema schema) throws IOException {
-    return false;
-  }
-
-  /**
-   * A hash of each row's key as the place would hold it, which is the same for keys that it rounds
-   * or parses to one, and null for a key that it can't hold. A repair leaves such keys alone. The
-   * list is null if the place holds every key of this schema as it is given.
-   */
+  @Deprecated
   default @Nullable List<@Nullable Long> keyHashes(RowSchema schema, List<TableRow> keys)
       throws IOException {
     return null;
+  }
+
+  /**
+   * Says which row each of these rows' keys names, if the place may round, trim or parse keys. A
+   * sink for such a place should not let a deletion remove what another spelling wrote over it.
+   *
+   * @param rows upserts and deletions as an epoch would give them. An insertion stands for a row
+   *     that the place already holds, with its key as it is there
+   * @return for each row, a text that is the same, in any call, just for the keys of one row, or
+   *     null for a key that the place can't hold. The list is null, even for no rows, if the place
+   *     holds every key of this schema as it is given
+   */
+  default @Nullable List<@Nullable String> storedKeys(RowSchema schema, List<TableRow> rows)
+      throws IOException {
+    List<@Nullable Long> hashes = keyHashes(schema, rows);
+    if (hashes == null) {
+      return null;
+    }
+    List<@Nullable String> keys = new ArrayList<>();
+    hashes.forEach(it -> keys.add(it == null ? null : it.toString()));
+    return keys;
   }
 
   /**

@@ -40,7 +40,7 @@ public final class RepairNotes {
         .keySet()
         .forEach(output ->
             Terminal.note(
-                "%s has keys whose values are not known, which stay as they are; mend those by hand from the lines marked lastValueUnknown, undoes or respelt in %s"
+                "%s has keys whose values are not known, which stay as they are; mend those by hand from the lines marked lastValueUnknown or undoes in %s"
                     .formatted(output, file)));
     count
         .merged()

@@ -218,7 +218,6 @@ final class Endpoints {
       EndpointSurvey.OfRepair asked, Sink sink, @Nullable OutputRows rows) throws IOException {
     return new EndpointSurvey.ForRepair(
         sink.keysReplace(),
-        ConnectorSink.mergesSpellings(sink, rows),
         asked.ofWriters() && sink.hasOtherWriters(asked.publisher()),
         asked.epoch() == 0 ? null : sink.rowsSetAside(asked.publisher(), asked.epoch()),
         asked.keys() == null || rows == null

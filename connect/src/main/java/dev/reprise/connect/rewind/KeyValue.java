@@ -11,6 +11,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +22,33 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param id that of the record which wrote it; empty if the place does not keep it
+ * @param row the table's name for the row of its key, if that has been asked for. It is not stored
  */
-public record KeyValue(String id, Message message) {
+public record KeyValue(String id, Message message, @Nullable String row) {
+  public KeyValue(String id, Message message) {
+    this(id, message, null);
+  }
+
   /** Takes values in order. */
   public interface Taker {
     void take(KeyValue value) throws IOException;
   }
 
+  /** It is equal just for the values of one row. */
   ByteBuffer key() {
+    return row == null ? spelling() : ByteBuffer.wrap(row.getBytes(UTF_8));
+  }
+
+  ByteBuffer spelling() {
     return ByteBuffer.wrap(requireNonNull(message.key()));
+  }
+
+  KeyValue ofRow(@Nullable String name) {
+    return new KeyValue(id, message, name);
+  }
+
+  KeyValue deletion() {
+    return new KeyValue("", new Message(message.key(), null, List.of(), Message.NO_TIMESTAMP), row);
   }
 
   boolean deletes() {

@@ -1,6 +1,8 @@
 package dev.reprise.connect.rewind;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -34,6 +36,9 @@ final class KeyValueFile implements Closeable {
 
   void add(KeyValue value) throws IOException {
     value.write(out);
+    byte[] row = requireNonNullElse(value.row(), "").getBytes(UTF_8);
+    out.writeInt(row.length);
+    out.write(row);
     count++;
   }
 
@@ -46,7 +51,9 @@ final class KeyValueFile implements Closeable {
     var in =
         new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
     for (long left = count; left > 0; left--) {
-      taker.take(requireNonNull(KeyValue.read(in)));
+      KeyValue value = requireNonNull(KeyValue.read(in));
+      var row = new String(in.readNBytes(in.readInt()), UTF_8);
+      taker.take(row.isEmpty() ? value : value.ofRow(row));
     }
   }
 

@@ -233,16 +233,21 @@ public final class KeyedPlace {
       }
 
       TableDifference.Keys keys = TableDifference.Keys.ANY;
-      if (!holdsMessages && mayRespellKeys()) {
-        keys = TableDifference.Keys.RESPELT;
-      } else if (published.areAt(url)
+      if (published.areAt(url)
           && terms.undoneUntil() > 0
           && !changedByAFork
           && OutputUrl.parse(url).lostUntil() == 0
           && published.since(epoch, terms.undoneUntil(), sides.undone()::add)) {
         keys = alone ? TableDifference.Keys.UNDONE : TableDifference.Keys.WRITTEN;
       }
-      difference.compare(sides, keys);
+      try {
+        difference.compare(
+            sides,
+            keys,
+            holdsMessages || rows == null ? null : RowNames.of(sink, new StagedRows(rows)));
+      } catch (BadLine e) {
+        throw unfit(e);
+      }
       if (terms.unshared() || difference.differing() == 0) {
         return;
       } else if (!alone) {
@@ -255,24 +260,6 @@ public final class KeyedPlace {
                 .formatted(difference.deletions()));
       }
     }
-  }
-
-  /** A table may round a number or a time. */
-  private boolean mayRespellKeys() throws IOException {
-    RowSchema schema = StagedRows.schemaOf(rows);
-    var exact =
-        Set.of(
-            RowSchema.TypeName.BOOLEAN,
-            RowSchema.TypeName.INT,
-            RowSchema.TypeName.LONG,
-            RowSchema.TypeName.STRING,
-            RowSchema.TypeName.UUID,
-            RowSchema.TypeName.DATE);
-    return schema != null
-        && (sink.mergesSpellings(schema)
-            || !schema.key().stream()
-                .allMatch(
-                    it -> exact.contains(schema.columns().get(schema.indexOf(it)).type().name())));
   }
 
   private final class Undoing implements Sink.Part {

@@ -1,18 +1,20 @@
 package dev.reprise.connect.rewind;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.reprise.api.Message;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The changes that turn what a place holds into what it should, worked out in bounded memory.
  *
- * <p>A table may spell a key in another way than the pipeline did, as it does 1.5 and 1.50. So
- * deletions come first, then the rows of the table's copy, and then what was published after that.
- * The table itself then knows which of those are one key.
+ * <p>A table may take several keys for one row, as it does 1.5 and 1.50. Such a row is deleted, and
+ * then gets its value in the table's copy and all that was published after that, in order. So the
+ * table itself decides, as it did before, which of those hold.
  */
 final class TableDifference implements Closeable {
   private static final int SHARES = 8;
@@ -68,18 +70,46 @@ final class TableDifference implements Closeable {
     /** So may those that were there before, as by a deletion that cascades. */
     WRITTEN,
     /** Any may have changed. */
-    ANY,
-    /**
-     * Any may have, and several may stand for one row. So all that came after the copy is written
-     * again, in order.
-     */
-    RESPELT
+    ANY
   }
 
-  void compare(Sides sides, Keys keys) throws IOException {
-    compare(sides, keys, 0);
-    if (keys == Keys.RESPELT) {
-      sides.later.forEach(changes.later::add);
+  /** Says which of a table's rows each value's key names. */
+  interface Namer {
+    interface Named {
+      /** {@code row} is null if the table can't hold the key. */
+      void take(KeyValue value, @Nullable String row) throws IOException;
+    }
+
+    /** {@code held} says that the values were read from the table. */
+    void name(KeyValueFile values, boolean held, Named taker) throws IOException;
+  }
+
+  /** {@code namer} is null if the place holds every key as it is given. */
+  void compare(Sides sides, Keys keys, @Nullable Namer namer) throws IOException {
+    if (namer == null) {
+      compare(sides, keys, 0);
+      return;
+    }
+    try (var named = new Sides()) {
+      for (int i = 0; i < sides.all().size(); i++) {
+        KeyValueFile side = sides.all().get(i);
+        KeyValueFile into = named.all().get(i);
+        namer.name(
+            side, side == sides.held || side == sides.copied, (it, row) -> into.add(it.ofRow(row)));
+      }
+      compare(named, keys, 0);
+    }
+    for (KeyValueFile side : List.of(changes.held, changes.copied)) {
+      namer.name(
+          side,
+          false,
+          (it, row) -> {
+            if (!it.deletes() && !Objects.equals(row, it.row())) {
+              throw new IllegalArgumentException(
+                  "the table changes even a key that it already holds, so nothing can name its row "
+                      + UTF_8.decode(it.spelling()));
+            }
+          });
     }
   }
 
@@ -100,9 +130,7 @@ final class TableDifference implements Closeable {
             .get(side)
             .forEach(it ->
                 shares
-                    .get(
-                        Math.floorMod(
-                            hash.hashBytesToLong(requireNonNull(it.message().key())), SHARES))
+                    .get(Math.floorMod(hash.hashBytesToLong(it.key().array()), SHARES))
                     .all()
                     .get(side)
                     .add(it));
@@ -130,36 +158,87 @@ final class TableDifference implements Closeable {
             ? List.of(undone)
             : List.of(keys == Keys.WRITTEN ? undone : held, copied, later))
         .forEach(it -> all.addAll(it.last.keySet()));
+    Set<ByteBuffer> replayed = new HashSet<>();
     for (ByteBuffer key : all) {
       KeyValue has = held.last.get(key);
       KeyValue published = later.last.get(key);
       KeyValue wanted = published != null ? published : copied.last.get(key);
-      if (wanted == null) {
-        Message some = requireNonNull(has != null ? has : undone.last.get(key)).message();
-        wanted = new KeyValue("", new Message(some.key(), null, List.of(), Message.NO_TIMESTAMP));
+      if (later.respelt.contains(key)) {
+        replayed.add(key);
+      } else if (Arrays.equals(valueOf(wanted), valueOf(has))
+          && !(has != null && isRespelt(has, undone))) {
+        continue;
       }
-      if (!Arrays.equals(wanted.message().value(), has == null ? null : has.message().value())) {
-        differing++;
-        deletions += wanted.deletes() ? 1 : 0;
-        if (published == null) {
-          (wanted.deletes() ? changes.held : changes.copied).add(wanted);
-        } else if (keys != Keys.RESPELT) {
-          changes.later.add(wanted);
-        }
+      differing++;
+      deletions += has != null && valueOf(wanted) == null ? 1 : 0;
+      if (has != null
+          && (wanted == null
+              || wanted.deletes()
+              || Stream.of(copied, later, undone).anyMatch(it -> isRespelt(has, it)))) {
+        remove(has, undone, later);
+      }
+      KeyValue earlier = copied.last.get(key);
+      if (valueOf(earlier) != null && (published == null || replayed.contains(key))) {
+        changes.copied.add(requireNonNull(earlier));
+      }
+      if (published != null && !published.deletes() && !replayed.contains(key)) {
+        changes.later.add(published);
       }
     }
+    if (!replayed.isEmpty()) {
+      sides.later.forEach(it -> {
+        if (replayed.contains(it.key())) {
+          changes.later.add(it);
+        }
+      });
+    }
     return true;
+  }
+
+  private static byte @Nullable [] valueOf(@Nullable KeyValue entry) {
+    return entry == null ? null : entry.message().value();
+  }
+
+  /** Whether a side has the held row in another spelling. */
+  private static boolean isRespelt(KeyValue has, Fold side) {
+    KeyValue last = side.last.get(has.key());
+    return side.respelt.contains(has.key())
+        || (last != null && !last.spelling().equals(has.spelling()));
+  }
+
+  /**
+   * A deletion spares a row that another spelling has written over its own, so that spelling writes
+   * first. One that the pipeline has written is sure to name the row.
+   */
+  private void remove(KeyValue has, Fold undone, Fold later) throws IOException {
+    KeyValue writer =
+        Stream.of(undone.last.get(has.key()), later.last.get(has.key()))
+            .filter(it -> it != null && !it.deletes())
+            .findFirst()
+            .orElse(has);
+    if (has.row() != null) {
+      changes.held.add(writer);
+    }
+    changes.held.add(writer.deletion());
   }
 
   /** Each key's last value in a file, until those take too much memory. */
   private final class Fold {
     final Map<ByteBuffer, KeyValue> last = new LinkedHashMap<>();
+
+    /** The rows that it has in several spellings. */
+    final Set<ByteBuffer> respelt = new HashSet<>();
+
     private long bytes;
 
     Fold(KeyValueFile file) throws IOException {
       file.forEach(value -> {
         if (!isTooLarge()) {
-          bytes += sizeOf(value) - sizeOf(last.remove(value.key()));
+          KeyValue before = last.remove(value.key());
+          if (before != null && !before.spelling().equals(value.spelling())) {
+            respelt.add(value.key());
+          }
+          bytes += sizeOf(value) - sizeOf(before);
           last.put(value.key(), value);
         }
       });

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ParallelSink;
@@ -112,11 +113,7 @@ public final class ConnectorSink implements PartSink {
     }
   }
 
-  public static boolean mergesSpellings(Sink sink, @Nullable OutputRows rows) throws IOException {
-    return sink.mergesSpellings(StagedRows.schemaOf(rows));
-  }
-
-  /** As {@link Sink#keyHashes}, for staged keys. One of another version's columns has none. */
+  /** Hashes {@link Sink#storedKeys} for staged keys. One of another version's columns has none. */
   public static @Nullable List<@Nullable Long> keyHashes(
       Sink sink, OutputRows rows, List<String> keys) throws IOException {
     var staged = new StagedRows(rows);
@@ -130,13 +127,14 @@ public final class ConnectorSink implements PartSink {
         // It equals no key of these rows.
       }
     }
-    var found = sink.keyHashes(staged.schema(), List.copyOf(readable.values()));
+    var found = sink.storedKeys(staged.schema(), List.copyOf(readable.values()));
     if (found == null) {
       return null;
     }
     List<@Nullable Long> hashes = new ArrayList<>();
     for (int i = 0, next = 0; i < keys.size(); i++) {
-      hashes.add(readable.containsKey(i) ? found.get(next++) : null);
+      String stored = readable.containsKey(i) ? found.get(next++) : null;
+      hashes.add(stored == null ? null : Hashing.xxh3_64().hashCharsToLong(stored));
     }
     return hashes;
   }

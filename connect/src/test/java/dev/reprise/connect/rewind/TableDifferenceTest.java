@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Message;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableDifferenceTest {
@@ -32,7 +34,7 @@ class TableDifferenceTest {
           IntStream.range(0, 200)
               .filter(it -> !Objects.equals(table.get("k" + it), wanted.get("k" + it)))
               .count();
-      difference.compare(sides, TableDifference.Keys.ANY);
+      difference.compare(sides, TableDifference.Keys.ANY, null);
       difference.forEachChange(it -> apply(it, table));
       assertThat(table).isEqualTo(wanted);
       assertThat(difference.changes()).isEqualTo(difference.differing()).isEqualTo(differing);
@@ -49,10 +51,73 @@ class TableDifferenceTest {
       sides.later().add(value("A", null));
       sides.later().add(value("b", "earlier"));
       sides.later().add(value("B", "right"));
-      difference.compare(sides, TableDifference.Keys.RESPELT);
+      difference.compare(sides, TableDifference.Keys.ANY, TableDifferenceTest::nameWithoutCase);
       difference.forEachChange(it -> apply(it, table));
     }
     assertThat(table).isEqualTo(Map.of("b", "right"));
+  }
+
+  /** Ignores case and holds keys in lower case. No deletion removes what another spelling wrote. */
+  private static final class CaselessTable {
+    final Map<String, String> values = new HashMap<>();
+    private final Map<String, List<String>> writers = new HashMap<>();
+
+    void apply(KeyValue change) {
+      String spelling = UTF_8.decode(change.spelling()).toString();
+      String row = spelling.toLowerCase(Locale.ROOT);
+      List<String> own = writers.computeIfAbsent(row, _ -> new ArrayList<>());
+      byte[] value = change.message().value();
+      if (value != null) {
+        values.put(row, new String(value, UTF_8));
+        own.add(spelling);
+      } else if (!own.contains(spelling) || own.getLast().equals(spelling)) {
+        values.remove(row);
+        own.clear();
+      }
+    }
+  }
+
+  private static void nameWithoutCase(
+      KeyValueFile values, boolean held, TableDifference.Namer.Named taker) throws IOException {
+    values.forEach(
+        it -> taker.take(it, UTF_8.decode(it.spelling()).toString().toLowerCase(Locale.ROOT)));
+  }
+
+  /** {@code -Dreprise.seeds=N} runs more seeds. */
+  @ParameterizedTest
+  @EnumSource(names = {"UNDONE", "WRITTEN"})
+  void stepsBackPutARespellingTableBackAndSpareOthersRows(TableDifference.Keys keys)
+      throws IOException {
+    for (int seed = 0; seed < Integer.getInteger("reprise.seeds", 30); seed++) {
+      var random = new SplittableRandom(seed);
+      var table = new CaselessTable();
+      table.apply(value("other", "kept"));
+      List<KeyValue> history = new ArrayList<>();
+      for (int step = 0; step < 4; step++) {
+        for (int i = 0; i < 40; i++) {
+          String key = List.of("ab", "Ab", "AB").get(random.nextInt(3)) + random.nextInt(10);
+          history.add(value(key, random.nextInt(3) == 0 ? null : "v" + random.nextInt(3)));
+          table.apply(history.getLast());
+        }
+        int kept = random.nextInt(history.size());
+        var wanted = new CaselessTable();
+        wanted.apply(value("other", "kept"));
+        try (var sides = new TableDifference.Sides();
+            var difference = new TableDifference(seed % 3 == 0 ? 2_000 : 1 << 20)) {
+          for (var row : table.values.entrySet()) {
+            sides.held().add(value(row.getKey(), row.getValue()));
+          }
+          for (int i = 0; i < history.size(); i++) {
+            (i < kept ? sides.later() : sides.undone()).add(history.get(i));
+          }
+          history.subList(kept, history.size()).clear();
+          history.forEach(wanted::apply);
+          difference.compare(sides, keys, TableDifferenceTest::nameWithoutCase);
+          difference.forEachChange(table::apply);
+        }
+        assertThat(table.values).as("seed %d, step %d", seed, step).isEqualTo(wanted.values);
+      }
+    }
   }
 
   @Test
@@ -63,7 +128,7 @@ class TableDifferenceTest {
       sides.held().add(value("own", "undone"));
       sides.held().add(value("other", "kept"));
       sides.undone().add(value("own", "undone"));
-      difference.compare(sides, TableDifference.Keys.UNDONE);
+      difference.compare(sides, TableDifference.Keys.UNDONE, null);
       difference.forEachChange(it -> apply(it, table));
     }
     assertThat(table).isEqualTo(Map.of("other", "kept"));

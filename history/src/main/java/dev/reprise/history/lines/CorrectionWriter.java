@@ -35,10 +35,7 @@ final class CorrectionWriter implements Closeable {
     UNCHANGED("unchanged"),
 
     /** It deletes a key that the code does not write in the range. */
-    UNDOES("undoes"),
-
-    /** Its key was also written in another spelling, which a table may take for the same. */
-    RESPELT("respelt");
+    UNDOES("undoes");
 
     private final String field;
 
@@ -72,9 +69,8 @@ final class CorrectionWriter implements Closeable {
   }
 
   /** Adds a line that replaces none, with the event of production's that it comes from. */
-  void addFrom(String event, String output, ChangedLines.Line line, @Nullable Mark mark)
-      throws IOException {
-    write("add", output, line, Map.of("event", event), mark);
+  void addFrom(String event, String output, ChangedLines.Line line) throws IOException {
+    write("add", output, line, Map.of("event", event));
   }
 
   private void write(

@@ -74,7 +74,7 @@ final class KeyChanges implements Closeable {
 
   private final KeySpaces spaces;
   private final SharedRows sharedRows;
-  private final KeySpellings spellings;
+  private final MetKeys metKeys;
   private final Set<KeySpace> differing = new HashSet<>();
 
   /** By output, the tables that get last values. */
@@ -90,7 +90,7 @@ final class KeyChanges implements Closeable {
     this.table = new KeyTable(scratch);
     this.spaces = spaces;
     this.sharedRows = new SharedRows(table);
-    this.spellings = new KeySpellings(table, new Spool(scratch));
+    this.metKeys = new MetKeys(table, new Spool(scratch));
     this.listed = new Spool(scratch);
   }
 
@@ -185,7 +185,7 @@ final class KeyChanges implements Closeable {
     sharedRows.note(routes.get(route).space(), line.key(), line.text());
     Row row = table.select(line.key());
     if (row.route == Row.NONE) {
-      spellings.note(routes.get(route).space(), line.key(), line.text());
+      metKeys.note(routes.get(route).space(), line.key(), line.text());
       row = table.select(line.key());
     }
     hasContests |= row.route >= firstOfEpoch && row.route < writer;
@@ -244,7 +244,7 @@ final class KeyChanges implements Closeable {
         OutputKey key = OutputKey.of(route.space(), text);
         if (key != null) {
           sharedRows.note(route.space(), key, text);
-          spellings.note(route.space(), key, text);
+          metKeys.note(route.space(), key, text);
         }
         Row row = key == null ? null : table.select(key);
         if (row != null && row.listed && (!row.hasValue || row.route >= firstOfEpoch)) {
@@ -356,29 +356,20 @@ final class KeyChanges implements Closeable {
     }
     String published = route.published() + row.number;
     Bytes text = table.text(row);
-    CorrectionWriter.Mark respelt =
-        spellings.areSeveral(route.space(), text) ? CorrectionWriter.Mark.RESPELT : null;
     if (row.hasValue && !row.replaces && row.cause != RecordedCauses.UNKNOWN) {
       String event = requireNonNull(route.causes()).idOf(row.cause);
-      out.addFrom(event, route.output(), new Line(idOfLast(row), text), respelt);
+      out.addFrom(event, route.output(), new Line(idOfLast(row), text));
     } else if (row.hasValue && row.change != KeyedLines.UNCHANGED) {
-      out.add(
-          route.output(), new Line(idOfLast(row), text), row.replaces ? published : null, respelt);
+      out.add(route.output(), new Line(idOfLast(row), text), row.replaces ? published : null);
     } else if (row.hasValue) {
       out.withdraw(route.output(), new Line(published, text), null);
-      out.add(
-          route.output(),
-          new Line(published + "c", text),
-          published,
-          markOfRepeat(row, text),
-          respelt);
+      out.add(route.output(), new Line(published + "c", text), published, markOfRepeat(row, text));
     } else {
       out.add(
           route.output(),
           new Line(published + "c", tombstone(text)),
           null,
-          CorrectionWriter.Mark.UNDOES,
-          respelt);
+          CorrectionWriter.Mark.UNDOES);
     }
   }
 
@@ -399,7 +390,7 @@ final class KeyChanges implements Closeable {
 
   void writeKeys(Path file) throws IOException {
     if (!correctedTables.isEmpty()) {
-      spellings.write(correctedTables, file);
+      metKeys.write(correctedTables, file);
     }
   }
 
@@ -453,7 +444,7 @@ final class KeyChanges implements Closeable {
   @Override
   public void close() throws IOException {
     try (table;
-        spellings) {
+        metKeys) {
       listed.close();
     }
   }

@@ -14,13 +14,9 @@ import dev.reprise.store.Json;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.text.Normalizer;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The hash of a {@link KeySpace} and of one of its messages' keys. */
@@ -28,38 +24,13 @@ record OutputKey(long high, long low) {
   private static final ObjectReader KEYS =
       Json.MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
-  private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9]{1,30}([.][0-9]*)?");
-  private static final Pattern IGNORED = Pattern.compile("[-{}\\p{M}]");
-
   /** Null if the line has no key by which it replaces another. */
   static @Nullable OutputKey of(KeySpace space, Bytes line) {
     Bytes key = space.form() == KeySpace.Form.APPENDED ? null : bytesOf(line);
     if (key == null) {
       return null;
     }
-    return hash(
-        space,
-        space.form() == KeySpace.Form.COLUMNS ? inOneSpelling(key, JsonNode::toString) : key);
-  }
-
-  /** The same for all keys whose texts differ only in case, accents, padding or a UUID's form. */
-  static @Nullable OutputKey folded(KeySpace space, Bytes line) {
-    Bytes key = space.form() == KeySpace.Form.COLUMNS ? bytesOf(line) : null;
-    if (key == null) {
-      return null;
-    }
-    OutputKey folded = hash(space, inOneSpelling(key, OutputKey::fold));
-    return new OutputKey(~folded.high, folded.low);
-  }
-
-  private static String fold(JsonNode value) {
-    String text = value.isTextual() ? value.textValue().strip() : value.toString();
-    return NUMBER.matcher(text).matches()
-        ? new BigDecimal(text).stripTrailingZeros().toPlainString()
-        : IGNORED
-            .matcher(Normalizer.normalize(text, Normalizer.Form.NFKD))
-            .replaceAll("")
-            .toLowerCase(Locale.ROOT);
+    return hash(space, space.form() == KeySpace.Form.COLUMNS ? inOneSpelling(key) : key);
   }
 
   private static OutputKey hash(KeySpace space, Bytes key) {
@@ -70,7 +41,7 @@ record OutputKey(long high, long low) {
   }
 
   /** An upgrade may reorder a key's columns, or give them other cases, types or scales. */
-  private static Bytes inOneSpelling(Bytes key, Function<JsonNode, String> text) {
+  private static Bytes inOneSpelling(Bytes key) {
     Map<String, String> columns = new TreeMap<>();
     try {
       for (var column : KEYS.readTree(key.array(), key.from(), key.length()).properties()) {
@@ -79,7 +50,7 @@ record OutputKey(long high, long low) {
             column.getKey().toLowerCase(Locale.ROOT),
             value.isNumber()
                 ? '"' + value.decimalValue().stripTrailingZeros().toPlainString() + '"'
-                : text.apply(value),
+                : value.toString(),
             String::concat);
       }
     } catch (IOException _) {

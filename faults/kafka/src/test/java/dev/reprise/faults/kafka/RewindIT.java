@@ -205,7 +205,7 @@ class RewindIT {
         CREATE TABLE numbers (n BIGINT) WITH ('connector' = 'filesystem', 'path' = '%s', 'format' = 'csv', 'source.monitor-interval' = '1s');
         CREATE TABLE o (k STRING PRIMARY KEY NOT ENFORCED, n BIGINT)
           WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://127.0.0.1:%d/postgres', 'table-name' = '%s', 'username' = 'postgres');
-        INSERT INTO o SELECT CAST(n / 10 AS STRING), n FROM numbers
+        INSERT INTO o SELECT CAST(n / 10 AS STRING) || '     ', n FROM numbers
         """
             .formatted(input, server.port(), name);
     Path script = Files.writeString(dir.resolve(name + ".sql"), query + ";");
@@ -214,8 +214,8 @@ class RewindIT {
     run("submit", script, "--name", name, "--epoch", "300ms", "--parallelism", 1).orThrow();
     Rig.eventually(() -> server.sql(all).equals(List.of("11", "31")));
     long epoch = new Manifest(rig.cluster.store(), name).read().lastEpoch() + 1;
-    Files.writeString(input.resolve("b.csv"), "12\n22\n");
-    Rig.eventually(() -> server.sql(all).equals(List.of("12", "22", "31")));
+    Files.writeString(input.resolve("b.csv"), "12\n22\n42\n");
+    Rig.eventually(() -> server.sql(all).equals(List.of("12", "22", "31", "42")));
     server.sql("INSERT INTO %s VALUES ('x', 99); DELETE FROM %1$s WHERE n = 22".formatted(name));
 
     Files.writeString(script, query + "WHERE MOD(n, 10) = 1;");

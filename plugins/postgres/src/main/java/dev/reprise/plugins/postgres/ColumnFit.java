@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.plugins.postgres.PostgresTable.Column;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -100,49 +98,11 @@ record ColumnFit(RowSchema schema, List<Column> columns) {
     }
   }
 
-  /** Whether no column of the key rounds, trims or parses what it is given. */
-  boolean keepsKeysAsGiven() {
-    return key().stream()
-        .allMatch(it ->
-            switch (schema.columns().get(columns.indexOf(it)).type().name()) {
-              case BOOLEAN, BYTES, UUID, DATE -> true;
-              case INT, LONG -> it.isInteger();
-              case STRING -> it.typeName().equals("text");
-              default -> false;
-            });
-  }
-
   boolean hasId() {
     return columns.size() > schema.columns().size();
   }
 
   List<Column> key() {
     return schema.key().stream().map(it -> columns.get(schema.indexOf(it))).toList();
-  }
-
-  /** The key's columns that may take two strings for one. */
-  List<Column> looseKey(Connection connection, PostgresTable table) throws SQLException {
-    if (keyOfTexts().isEmpty()) {
-      return List.of();
-    }
-    List<String> exact =
-        Sql.texts(
-            connection,
-            """
-            SELECT attname FROM pg_attribute JOIN pg_collation c ON c.oid = attcollation
-            WHERE attrelid = ?::oid AND collisdeterministic\
-            """,
-            table.oid());
-    return keyOfTexts().stream()
-        .filter(
-            it -> !exact.contains(it.name()) || !List.of("text", "varchar").contains(it.typeName()))
-        .toList();
-  }
-
-  /** The key's columns that are given strings. */
-  List<Column> keyOfTexts() {
-    return key().stream()
-        .filter(it -> schema.columns().get(columns.indexOf(it)).type().name() == TypeName.STRING)
-        .toList();
   }
 }

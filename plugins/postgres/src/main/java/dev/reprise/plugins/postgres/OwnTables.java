@@ -24,7 +24,7 @@ import org.postgresql.PGConnection;
  */
 record OwnTables(Connection connection, PostgresTable table, String output) {
   private static final String EPOCHS = "reprise_epochs";
-  private static final String MARKS = "reprise_marks";
+  static final String MARKS = "reprise_marks";
   static final String REFUSED = "reprise_refused";
 
   private static final Map<String, String> COLUMNS =

@@ -161,25 +161,34 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
   }
 
   @Override
-  public boolean mergesSpellings(@Nullable RowSchema schema) throws IOException {
-    return use(own ->
-        !ColumnFit.of(own.table(), schema, url.option("id-column"))
-            .looseKey(own.connection(), own.table())
-            .isEmpty());
+  public @Nullable List<@Nullable String> storedKeys(RowSchema schema, List<TableRow> rows)
+      throws IOException {
+    return use(
+            own -> {
+              begin(own.connection());
+              var keys = Optional.ofNullable(storedKeys(own, schema, rows));
+              commit(own.connection());
+              return keys;
+            })
+        .orElse(null);
   }
 
-  @Override
-  public @Nullable List<@Nullable Long> keyHashes(RowSchema schema, List<TableRow> keys)
-      throws IOException {
-    if (use(own -> ColumnFit.of(own.table(), schema, url.option("id-column")).keepsKeysAsGiven())) {
+  private @Nullable List<@Nullable String> storedKeys(
+      OwnTables own, RowSchema schema, List<TableRow> rows) throws SQLException, IOException {
+    var table = PostgresTable.read(own.connection(), own.table().quoted());
+    var forms =
+        new KeyForms(own.connection(), table, ColumnFit.of(table, schema, url.option("id-column")));
+    if (forms.keepsAllAsGiven()) {
       return null;
+    } else if (forms.areKnown() || rows.isEmpty()) {
+      return rows.stream().<@Nullable String>map(forms::knownName).toList();
     }
-    return use(own -> {
-      begin(own.connection());
-      var hashes = new KeySpellings(own.connection(), loader(own, schema).fit).hashes(keys);
-      commit(own.connection());
-      return hashes;
-    });
+    var keys = new StoredKeys(own.connection(), loader(own, schema));
+    for (TableRow row : rows) {
+      keys.add(row);
+    }
+    keys.finish();
+    return keys.names();
   }
 
   @Override
@@ -279,9 +288,7 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
     RowLoader loader = loader(own, epochs.getFirst().getFirst().schema());
 
     new RowBatches(
-            own.connection(),
-            loader,
-            (row, reason) -> refuse(own, publisher, row, loader.fit.schema(), reason))
+            own, loader, (row, reason) -> refuse(own, publisher, row, loader.fit.schema(), reason))
         .load(epochs);
     if (!loader.fit.key().isEmpty()) {
       new RowChecksum(own, publisher).add(loader.checksumChange());

@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
 
 /** The order in which a table's rows are read. */
 record PrimaryKey(List<Part> parts) {
@@ -74,8 +73,7 @@ record PrimaryKey(List<Part> parts) {
   private List<String> literals(Connection connection, List<String> key) throws SQLException {
     List<String> literals = new ArrayList<>();
     for (int i = 0; i < parts.size(); i++) {
-      String escaped = connection.unwrap(PGConnection.class).escapeLiteral(key.get(i));
-      literals.add("'" + escaped + "'::" + parts.get(i).type);
+      literals.add(Sql.literal(connection, key.get(i)) + "::" + parts.get(i).type);
     }
     return literals;
   }

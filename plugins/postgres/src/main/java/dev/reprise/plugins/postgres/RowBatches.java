@@ -2,10 +2,13 @@ package dev.reprise.plugins.postgres;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
+import dev.reprise.plugins.postgres.Spellings.Epoch;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Loads rows in batches of a bounded size, and finds those that the database refuses. */
 final class RowBatches {
@@ -19,11 +22,13 @@ final class RowBatches {
   }
 
   private final Connection connection;
+  private final OwnTables own;
   private final RowLoader loader;
   private final Refusal refusal;
 
-  RowBatches(Connection connection, RowLoader loader, Refusal refusal) throws SQLException {
-    this.connection = connection;
+  RowBatches(OwnTables own, RowLoader loader, Refusal refusal) throws SQLException {
+    connection = own.connection();
+    this.own = own;
     this.loader = loader;
     this.refusal = refusal;
     // A constraint that failed only at the commit would not say which row broke it.
@@ -42,23 +47,58 @@ final class RowBatches {
       connection.setNetworkTimeout(
           Runnable::run,
           usual == 0 ? 0 : Math.clamp(usual + rows * MILLIS_A_ROW, 1, Integer.MAX_VALUE));
-      List<List<Sink.Part>> batch = epochs.subList(from, to);
-      SQLException refused =
-          loader.tryToLoad(
-              receiver -> {
-                for (List<Sink.Part> epoch : batch) {
-                  for (Sink.Part part : epoch) {
-                    part.readLastRows(receiver);
-                  }
-                }
-              },
-              true);
-      if (refused != null) {
-        for (List<Sink.Part> epoch : batch) {
-          new RowSieve(connection, loader, refusal, epoch).load();
-        }
+      List<Epoch> batch = epochs.subList(from, to).stream().map(Epoch::asGiven).toList();
+      if (loader.forms.keepsAllAsGiven()) {
+        load(batch, refusal);
+      } else if (!loadIfKeptAsGiven(batch)) {
+        var spellings = new Spellings(own, loader, batch);
+        Set<String> refused = new HashSet<>();
+        load(
+            spellings.epochs(),
+            (row, reason) -> {
+              refusal.of(row, reason);
+              refused.add(row.id());
+            });
+        spellings.finish(refused);
       }
     }
     connection.setNetworkTimeout(Runnable::run, usual);
+  }
+
+  private void load(List<Epoch> batch, Refusal onRefusal) throws SQLException, IOException {
+    if (loader.tryToLoad(lastRows(batch), true) != null) {
+      for (Epoch epoch : batch) {
+        new RowSieve(connection, loader, onRefusal, epoch).load();
+      }
+    }
+  }
+
+  private static CopyWriter.Rows lastRows(List<Epoch> batch) {
+    return receiver -> {
+      for (Epoch epoch : batch) {
+        epoch.last().readInto(receiver);
+      }
+    };
+  }
+
+  /** Spares the questions about spellings where a table might respell keys, but never has. */
+  private boolean loadIfKeptAsGiven(List<Epoch> batch) throws SQLException, IOException {
+    if (!loader.forms.areKnown() || new SpellingNotes(own).exist()) {
+      return false;
+    }
+    Sql.run(connection, "SAVEPOINT as_given");
+    boolean[] kept = {true};
+    CopyWriter.Rows watched =
+        receiver ->
+            lastRows(batch)
+                .readInto(row -> {
+                  kept[0] = kept[0] && loader.forms.keepsAsGiven(row);
+                  if (kept[0]) {
+                    receiver.accept(row);
+                  }
+                });
+    boolean loaded = loader.tryToLoad(watched, true) == null && kept[0];
+    Sql.run(connection, loaded ? "RELEASE as_given" : "ROLLBACK TO as_given; RELEASE as_given");
+    return loaded;
   }
 }

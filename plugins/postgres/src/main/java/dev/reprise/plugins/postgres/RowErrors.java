@@ -1,5 +1,7 @@
 package dev.reprise.plugins.postgres;
 
+import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
 import org.postgresql.util.PSQLException;
@@ -17,7 +19,34 @@ final class RowErrors {
   private static final Set<String> OF_PARSERS =
       Set.of("42601", "42602", "42622", "42704", "42883", "42P01", "3F000", "0A000", "XX000");
 
+  /** Something that is done to the rows from one index up to another. */
+  interface Step {
+    void run(int from, int to) throws SQLException, IOException;
+  }
+
   private RowErrors() {}
+
+  /** Takes a step for all the rows but those that the server refuses alone. */
+  static void passOver(Connection connection, int from, int to, Step step)
+      throws SQLException, IOException {
+    if (from == to) {
+      return;
+    }
+    Sql.run(connection, "SAVEPOINT halves");
+    try {
+      step.run(from, to);
+      Sql.run(connection, "RELEASE halves");
+    } catch (SQLException e) {
+      if (!include(e)) {
+        throw e;
+      }
+      Sql.run(connection, "ROLLBACK TO halves; RELEASE halves");
+      if (to - from > 1) {
+        passOver(connection, from, (from + to) >>> 1, step);
+        passOver(connection, (from + to) >>> 1, to, step);
+      }
+    }
+  }
 
   static boolean include(SQLException failure) {
     if (CLASSES.contains(Sql.errorClass(failure))) {

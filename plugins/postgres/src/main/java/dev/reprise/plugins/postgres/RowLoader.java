@@ -1,5 +1,6 @@
 package dev.reprise.plugins.postgres;
 
+import static dev.reprise.plugins.postgres.Sql.each;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.api.connect.RowSchema.TypeName;
@@ -7,6 +8,7 @@ import dev.reprise.api.connect.TableRow;
 import dev.reprise.plugins.postgres.PostgresTable.Column;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -32,8 +34,9 @@ final class RowLoader {
       "(SELECT ?::oid UNION SELECT relid FROM pg_partition_tree(?::oid::regclass)) parts (oid)";
 
   final ColumnFit fit;
+  final PostgresTable table;
+  final KeyForms forms;
   private final Connection connection;
-  private final PostgresTable table;
   private final String columns;
   private final String key;
 
@@ -42,17 +45,9 @@ final class RowLoader {
 
   private final boolean stages;
 
-  /** Whether two spellings of a key, which may come from two tasks, can be one row. */
-  private final boolean merges;
-
   /** What a row sets in the one that it replaces. */
   private final List<Column> replaced;
 
-  /** The key's columns in which a row can be given another spelling. */
-  private final List<Column> respelt = new ArrayList<>();
-
-  private RowOrigins origins = new RowOrigins();
-  private boolean ordered;
   private int turn;
   private boolean deletes;
 
@@ -72,15 +67,9 @@ final class RowLoader {
                 table.oid(),
                 table.oid())
             .isEmpty();
-    List<Column> loose = fit.looseKey(connection, table);
-    merges = !loose.isEmpty();
+    forms = new KeyForms(connection, table, fit);
     replaced = new ArrayList<>(fit.columns());
     replaced.removeAll(fit.key());
-    for (Column column : loose) {
-      if (column.keepsSpelling() && mayUpdate(column)) {
-        respelt.add(column);
-      }
-    }
     List<Column> staged = stagedColumns();
     stages =
         !key.isEmpty()
@@ -95,7 +84,7 @@ final class RowLoader {
               .formatted(
                   STAGING,
                   each(staged, "%s::%s", ", "),
-                  merges ? ", 0 AS reprise_epoch, 0 AS reprise_task" : "",
+                  forms.triggered ? ", NULL::uuid AS reprise_key" : "",
                   table.quoted()));
     }
   }
@@ -107,13 +96,6 @@ final class RowLoader {
             table.oid(),
             column.name())
         .isEmpty();
-  }
-
-  /** Formats each column's quoted name and its type. */
-  private static String each(List<Column> columns, String format, String separator) {
-    return columns.stream()
-        .map(it -> format.formatted(it.quoted(), it.type()))
-        .collect(joining(separator));
   }
 
   /** The text of money is read by the server's locale, in which a point may part thousands. */
@@ -203,17 +185,6 @@ final class RowLoader {
     }
   }
 
-  /** The same, where a later row wins even if it is another task's deletion. */
-  @Nullable SQLException tryToLoadInOrder(CopyWriter.Rows rows, boolean maySpread)
-      throws SQLException, IOException {
-    ordered = true;
-    try {
-      return tryToLoad(rows, maySpread);
-    } finally {
-      ordered = false;
-    }
-  }
-
   private void load(CopyWriter.Rows rows, boolean maySpread) throws SQLException, IOException {
     if (!stages) {
       CopyWriter.copy(
@@ -225,80 +196,76 @@ final class RowLoader {
     }
     stage(rows);
     if (deletes) {
-      Sql.run(
-          connection,
-          "SELECT %s FROM %s reprise_target, %s"
-              .formatted(
-                  change("- coalesce(sum(" + hashOfRow() + "), 0)"),
-                  table.quoted(),
-                  deletedKeys()));
+      Sql.run(connection, unsummed(deletedKeys()));
     }
     boolean spreads = deletes && !deleteUnlessItSpreads();
     if (spreads && !maySpread) {
       throw new SQLException("a deletion changes other rows", SPREADS);
     }
-    if (deletes && !respelt.isEmpty()) {
-      respell();
+    if (key.isEmpty()) {
+      Sql.run(connection, insertFrom(STAGING));
+    } else {
+      summedUpsert();
     }
-    Sql.run(connection, key.isEmpty() ? insertFrom(STAGING) : summedUpsert());
     if (spreads) {
       Sql.run(connection, delete());
     }
   }
 
   /**
-   * Updates the keys that are deleted as the table spells them, and written in another way. No
-   * other key is set, since that fires its triggers and waits for whoever refers to its row.
+   * Gives rows these {@linkplain KeyForms#spelling spellings} of their keys, where the table lets
+   * it. No other key is set, since that fires its triggers and waits for whoever refers to its row.
    */
-  private void respell() throws SQLException {
-    String held = spellingIn("reprise_target");
-    String rows =
-        "%s WHERE NOT reprise_deleted AND %s AND (%s) <> (%s) AND (%3$s) = ANY (reprise_spellings)"
-            .formatted(
-                lastWithDeletedSpellings(),
-                hasKeyOf("reprise_last"),
-                held,
-                spellingIn("reprise_last"));
-    List<String> hashes =
-        Sql.texts(
-            connection,
-            "SELECT sum(%s) FROM %s reprise_target, %s HAVING count(*) > 0"
-                .formatted(hashOfRow(), table.quoted(), rows));
-    if (hashes.isEmpty()) {
+  void respell(List<String> spellings) throws SQLException, IOException {
+    List<Column> set = new ArrayList<>();
+    for (Column column : fit.key()) {
+      if (!spellings.isEmpty() && forms.keepsSpelling(column) && mayUpdate(column)) {
+        set.add(column);
+      }
+    }
+    if (set.isEmpty()) {
       return;
     }
-    List<Column> set = new ArrayList<>(replaced);
-    set.addAll(respelt);
-    Sql.run(
-        connection,
-        "WITH reprise_rows AS (UPDATE %s reprise_target SET %s FROM %s RETURNING %s AS hash) SELECT %s FROM reprise_rows"
+    String rows =
+        "(SELECT %s FROM unnest(?::text[]) spelling) reprise_last WHERE %s AND (%s)"
             .formatted(
-                table.quoted(),
-                each(set, "%1$s = reprise_last.%1$s", ", "),
-                rows,
-                hashOfRow(),
-                change("+ coalesce(sum(hash), 0) - (" + hashes.getFirst() + ")")));
+                fit.key().stream()
+                    .map(it ->
+                        "(spelling::text[])[%d]::%s AS %s"
+                            .formatted(fit.key().indexOf(it) + 1, it.type(), it.quoted()))
+                    .collect(joining(", ")),
+                hasKeyOf("reprise_last"),
+                each(
+                    set,
+                    "reprise_target.%1$s::text COLLATE \"C\" <> reprise_last.%1$s::text",
+                    " OR "));
+    RowErrors.passOver(
+        connection,
+        0,
+        spellings.size(),
+        (from, to) -> {
+          Object some = spellings.subList(from, to).toArray(String[]::new);
+          Sql.texts(connection, unsummed(rows), some);
+          Sql.texts(
+              connection,
+              "WITH reprise_rows AS (UPDATE %s reprise_target SET %s FROM %s RETURNING %s AS hash) SELECT %s FROM reprise_rows"
+                  .formatted(
+                      table.quoted(),
+                      each(set, "%1$s = reprise_last.%1$s", ", "),
+                      rows,
+                      hashOfRow(),
+                      change("+ coalesce(sum(hash), 0)")),
+              some);
+        });
   }
 
-  /**
-   * The staged rows have no statistics, so the server might join them by nested loops. It never
-   * does that for a full join, and the offset keeps it from making this an inner one.
-   */
-  private String lastWithDeletedSpellings() {
-    return """
-    (SELECT reprise_last.*, reprise_spellings FROM %s FULL JOIN
-      (SELECT %s, array_agg(DISTINCT %s) AS reprise_spellings FROM %s reprise_old WHERE reprise_deleted GROUP BY %2$s) reprise_gone
-    USING (%2$s) OFFSET 0) reprise_last\
-    """
-        .formatted(lastOfEachKey(), key, spellingIn("reprise_old"), STAGING);
+  /** SQL that takes from the checksum the table's rows that join with these. */
+  private String unsummed(String rows) {
+    return "SELECT %s FROM %s reprise_target, %s"
+        .formatted(change("- coalesce(sum(" + hashOfRow() + "), 0)"), table.quoted(), rows);
   }
 
-  private String spellingIn(String row) {
-    return "ARRAY[%s]::text COLLATE \"C\""
-        .formatted(each(respelt, row + ".%1$s::text COLLATE \"C\"", ", "));
-  }
-
-  private String hasKeyOf(String row) {
+  String hasKeyOf(String row) {
     return each(fit.key(), "reprise_target.%1$s = " + row + ".%1$s", " AND ");
   }
 
@@ -316,14 +283,35 @@ final class RowLoader {
     return RowChecksum.hashOf("reprise_target", summed());
   }
 
-  /** The old rows are hashed as they are replaced, which spares looking each key up again. */
-  private String summedUpsert() {
-    return "WITH reprise_rows AS (%s %s RETURNING %s AS hash) SELECT %s FROM reprise_rows"
-        .formatted(
-            upsert(),
-            replaced.isEmpty() ? "" : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
-            hashOfRow(),
-            change("+ coalesce(sum(hash), 0)"));
+  /**
+   * The old rows are hashed as they are replaced, which spares looking each key up again. A key
+   * that the trial of the triggers did not foresee could never be deleted.
+   */
+  private void summedUpsert() throws SQLException {
+    String foreseen =
+        forms.triggered
+            ? "(SELECT true FROM %s reprise_tried WHERE reprise_tried.reprise_name = %s LIMIT 1)"
+                .formatted(StoredKeys.TABLE, forms.nameIn("reprise_target"))
+            : "true";
+    try (Statement statement = connection.createStatement()) {
+      ResultSet found =
+          statement.executeQuery(
+              "WITH reprise_rows AS (%s %s RETURNING %s AS hash, %s AS foreseen) SELECT %s, count(*) > count(foreseen) FROM reprise_rows"
+                  .formatted(
+                      upsert(),
+                      replaced.isEmpty()
+                          ? ""
+                          : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
+                      hashOfRow(),
+                      foreseen,
+                      change("+ coalesce(sum(hash), 0)")));
+      if (found.next() && found.getBoolean(2)) {
+        throw new SQLException(
+            "a trigger changed a row's key in another way than it did in a trial, so no deletion"
+                + " could find that row. Have the triggers of the table itself, and of no"
+                + " partition, make each key from the row's values alone");
+      }
+    }
   }
 
   /** What the rows loaded since the last call have added to the table's checksum. */
@@ -400,9 +388,15 @@ final class RowLoader {
   private void stage(CopyWriter.Rows rows) throws SQLException, IOException {
     Sql.run(connection, "TRUNCATE " + STAGING);
     turn = 0;
-    origins = new RowOrigins();
     deletes = false;
     CopyWriter.copy(connection, STAGING, rows, this::stageRow);
+    if (deletes && forms.triggered) {
+      // No trigger changes a deletion's key as it does a row's.
+      Sql.run(
+          connection,
+          "UPDATE %s s SET (%s) = (SELECT %2$s FROM %s k WHERE k.reprise_key = s.reprise_key LIMIT 1) WHERE reprise_deleted"
+              .formatted(STAGING, key, StoredKeys.TABLE));
+    }
   }
 
   private void stageRow(TableRow row, CopyWriter copy) {
@@ -411,28 +405,15 @@ final class RowLoader {
     copy.add(row, fit);
     copy.add(turn++);
     copy.add(deleted ? "t" : "f");
-    if (merges) {
-      origins.next(row.id());
-      copy.add(ordered ? turn : origins.epoch());
-      copy.add(origins.task());
+    if (forms.triggered) {
+      copy.add(StoredKeys.digest(row.key()));
     }
   }
 
-  /**
-   * The database may take two spellings for one key, as it does 1.0 and 1.00. An epoch's tasks have
-   * no order, so one's row outlives another's deletion of its old spelling.
-   */
+  /** Only the pipeline's keys tell which rows a trigger will make one. */
   private String lastOfEachKey() {
-    if (merges) {
-      return """
-      (SELECT DISTINCT ON (%s) * FROM
-        (SELECT DISTINCT ON (%1$s, reprise_task) * FROM %s ORDER BY %1$s, reprise_task, reprise_turn DESC) reprise_own
-      ORDER BY %1$s, reprise_epoch DESC, reprise_deleted, reprise_turn DESC) reprise_last\
-      """
-          .formatted(key, STAGING);
-    }
     return "(SELECT DISTINCT ON (%s) * FROM %s ORDER BY %1$s, reprise_turn DESC) reprise_last"
-        .formatted(key, STAGING);
+        .formatted(forms.triggered ? "reprise_key" : key, STAGING);
   }
 
   private String delete() {

@@ -2,7 +2,6 @@ package dev.reprise.plugins.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.sql.Connection;
@@ -36,8 +35,7 @@ final class RowSieve {
   private final Connection connection;
   private final RowLoader loader;
   private final RowBatches.Refusal refusal;
-  private final List<Sink.Part> parts;
-  private final RespeltEpoch epoch;
+  private final Spellings.Epoch epoch;
   private final List<TableRow> held = new ArrayList<>();
   private long heldBytes;
 
@@ -61,27 +59,16 @@ final class RowSieve {
   private final SequencedMap<@Nullable String, TableRow> waiting = new LinkedHashMap<>();
 
   RowSieve(
-      Connection connection, RowLoader loader, RowBatches.Refusal refusal, List<Sink.Part> parts)
-      throws SQLException, IOException {
+      Connection connection, RowLoader loader, RowBatches.Refusal refusal, Spellings.Epoch epoch) {
     this.connection = connection;
     this.loader = loader;
     this.refusal = refusal;
-    this.parts = parts;
-    var spellings = new KeySpellings(connection, loader.fit);
-    spellings.learn(parts);
-    epoch = new RespeltEpoch(parts, spellings);
+    this.epoch = epoch;
   }
 
   void load() throws SQLException, IOException {
-    epoch.read(this::noteDeletion);
-    if (replace(
-            List.copyOf(outlived.values()),
-            receiver -> {
-              for (Sink.Part part : parts) {
-                part.readLastRows(receiver);
-              }
-            })
-        || loadInOrder()) {
+    epoch.all().readInto(this::noteDeletion);
+    if (replace(List.copyOf(outlived.values()), epoch.last()) || loadInOrder()) {
       return;
     }
     loadAll();
@@ -105,7 +92,7 @@ final class RowSieve {
   }
 
   private void loadAll() throws IOException {
-    epoch.read(this::hold);
+    epoch.all().readInto(this::hold);
     loadHeld();
   }
 
@@ -296,9 +283,7 @@ final class RowSieve {
 
   private @Nullable SQLException tryToLoad(List<TableRow> rows, boolean maySpread)
       throws SQLException, IOException {
-    return rows.isEmpty()
-        ? null
-        : loader.tryToLoadInOrder(each(epoch.afterOldSpellings(rows)), maySpread);
+    return rows.isEmpty() ? null : loader.tryToLoad(each(rows), maySpread);
   }
 
   static CopyWriter.Rows each(List<TableRow> rows) {

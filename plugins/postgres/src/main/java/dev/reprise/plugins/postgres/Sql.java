@@ -1,5 +1,7 @@
 package dev.reprise.plugins.postgres;
 
+import static java.util.stream.Collectors.joining;
+
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -7,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -21,6 +24,17 @@ final class Sql {
 
   static String quote(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  static String literal(Connection connection, String text) throws SQLException {
+    return "'" + connection.unwrap(PGConnection.class).escapeLiteral(text) + "'";
+  }
+
+  /** Formats each column's quoted name and its type. */
+  static String each(List<PostgresTable.Column> columns, String format, String separator) {
+    return columns.stream()
+        .map(it -> format.formatted(it.quoted(), it.type()))
+        .collect(joining(separator));
   }
 
   /** Runs statements that have no parameters. */

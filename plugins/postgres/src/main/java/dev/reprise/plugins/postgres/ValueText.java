@@ -37,6 +37,10 @@ final class ValueText {
     };
   }
 
+  static String textArray(List<String> elements) {
+    return array(elements, RowSchema.Type.of(TypeName.STRING));
+  }
+
   private static RowSchema.Type part(RowSchema.Type type, int index) {
     return type.parts().get(index).type();
   }

@@ -42,7 +42,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -229,12 +228,6 @@ class PostgresSinkTest {
 
   private <T> void publish(Sink sink, Format<? super T> format, Class<T> type, List<T> records)
       throws IOException {
-    publish(sink, format, type, records, i -> "e" + epoch + "." + i);
-  }
-
-  private <T> void publish(
-      Sink sink, Format<? super T> format, Class<T> type, List<T> records, IntFunction<String> ids)
-      throws IOException {
     var staged = new StagedRows(Formats.rows(format, type));
     var writer = Formats.writer(format, type);
     var part =
@@ -265,7 +258,7 @@ class PostgresSinkTest {
               var line = new ByteWriter();
               writer.write(records.get(i), line);
               receiver.accept(
-                  ids.apply(i),
+                  "e" + epoch + "." + i,
                   new MessageLines.Reader().read(new ByteReader(line.toArray())).message());
             }
           }
@@ -850,18 +843,16 @@ class PostgresSinkTest {
   }
 
   @Test
-  void aKeyThatIsRespeltKeepsItsRowWhicheverTaskDeletesTheOldSpelling() throws IOException {
+  void aKeyThatIsRespeltKeepsItsRowWheneverTheOldSpellingIsDeleted() throws IOException {
     server.sql(
         """
         CREATE EXTENSION citext; CREATE TABLE t (name citext PRIMARY KEY, desk int, gone bool);
-        INSERT INTO t VALUES ('Ann'), ('Bob')
+        INSERT INTO t VALUES ('Ann'), ('Bob'), ('Di')
         """);
-    List<String> origins =
-        List.of(
-            "0.a1.e1", "0.a1.e1", "0.a1.e1", "0.a1.e1", "0.a1.e1", "1.a1.e1", "1.a1.e1", "1.a1.e2");
+    var format = Format.<Login>rows().key("name").deletedIf(Login::gone);
     publish(
         sink("t"),
-        Format.<Login>rows().key("name").deletedIf(Login::gone),
+        format,
         Login.class,
         List.of(
             new Login("ann", 1, false),
@@ -870,10 +861,49 @@ class PostgresSinkTest {
             new Login("Cy", 3, true),
             new Login("di", 4, false),
             new Login("Ann", 1, true),
-            new Login("bob", 2, false),
-            new Login("Di", 4, true)),
-        i -> "users." + origins.get(i) + ".r0." + i);
-    assertThat(server.sql("SELECT name, desk FROM t ORDER BY 1")).containsExactly("ann|1", "bob|2");
+            new Login("bob", 2, false)));
+    publish(sink("t"), format, Login.class, List.of(new Login("Di", 4, true)));
+    assertThat(server.sql("SELECT name, desk FROM t ORDER BY 1"))
+        .containsExactly("ann|1", "bob|2", "di|4");
+  }
+
+  @Test
+  void aTriggerThatActsOtherwiseInATrialStopsTheOutput() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (name text PRIMARY KEY, desk int, gone bool) PARTITION BY LIST (name);
+        CREATE TABLE u PARTITION OF t DEFAULT;
+        CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.name = lower(NEW.name); RETURN NEW; END';
+        CREATE TRIGGER tidy BEFORE INSERT ON u FOR EACH ROW EXECUTE FUNCTION tidy()
+        """);
+    var format = Format.<Login>rows().key("name").deletedIf(Login::gone);
+    publish(sink("t"), format, Login.class, List.of(new Login("ann", 1, false)));
+    assertThatIOException()
+        .isThrownBy(
+            () -> publish(sink("t"), format, Login.class, List.of(new Login("Bob", 1, false))))
+        .withMessageContaining("trigger changed a row's key");
+    assertThat(server.sql("SELECT name FROM t")).containsExactly("ann");
+  }
+
+  @Test
+  void aDeletionWhoseKeyATriggerMakesOfOtherColumnsTakesNoOtherRow() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (name text PRIMARY KEY, desk int, gone bool);
+        CREATE FUNCTION made() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.name = NEW.desk; RETURN NEW; END';
+        CREATE TRIGGER made BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION made()
+        """);
+    var format = Format.<Login>rows().key("name").deletedIf(Login::gone);
+    publish(
+        sink("t"),
+        format,
+        Login.class,
+        List.of(new Login("ann", 1, false), new Login("bob", 2, false)));
+    assertThatIOException()
+        .isThrownBy(
+            () -> publish(sink("t"), format, Login.class, List.of(new Login("bob", 2, true))))
+        .withMessageContaining("nothing shows which row");
+    assertThat(server.sql("SELECT desk FROM t ORDER BY 1")).containsExactly("1", "2");
   }
 
   @Test
@@ -921,15 +951,14 @@ class PostgresSinkTest {
         Login.class,
         List.of(
             new Login("bad", 0, false),
-            new Login("ann", 1, false),
             new Login("Bob", 2, true),
             new Login("cy", 3, false),
             new Login("cy", 3, true),
             new Login("Cy", 3, true),
             new Login("Ann", 9, false),
+            new Login("ann", 1, false),
             new Login("Ann", 9, true),
-            new Login("bob", 2, false)),
-        i -> "users." + i / 5 + ".a1.e1.r0." + i);
+            new Login("bob", 2, false)));
     assertThat(server.sql("SELECT name, desk FROM t ORDER BY 1")).containsExactly("ann|1", "bob|2");
     assertThat(server.sql("SELECT count(*) FROM reprise_refused")).containsExactly("1");
   }
@@ -946,7 +975,7 @@ class PostgresSinkTest {
       keys.add(new TableRow(TableRow.Change.DELETE, "", key, List.of(key)));
     }
     try (Sink sink = sink("t")) {
-      var hashes = requireNonNull(sink.keyHashes(schema, keys));
+      var hashes = requireNonNull(sink.storedKeys(schema, keys));
       assertThat(hashes.get(0)).isEqualTo(hashes.get(1));
       assertThat(hashes.subList(1, keys.size())).doesNotHaveDuplicates();
     }

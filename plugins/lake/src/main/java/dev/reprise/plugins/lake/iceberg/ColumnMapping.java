@@ -1,6 +1,7 @@
 package dev.reprise.plugins.lake.iceberg;
 
 import static java.time.temporal.ChronoUnit.MICROS;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
@@ -114,6 +115,19 @@ final class ColumnMapping {
           .forEach((key, value) -> converted.put(convert(first, key), convert(second, value)));
       return converted;
     };
+  }
+
+  /** Whether a column may take two values of this type for one. */
+  static boolean mayRound(RowSchema.Type type) {
+    return switch (type.name()) {
+      case DECIMAL, TIME, TIMESTAMP, INSTANT -> true;
+      default -> false;
+    };
+  }
+
+  /** What a key's column makes of its values. {@code to} is null if it has yet to be added. */
+  static UnaryOperator<Object> ofKey(RowSchema.Type from, @Nullable Type to) {
+    return to == null ? SAME : requireNonNullElse(scalar(from, to), SAME);
   }
 
   private static @Nullable UnaryOperator<Object> scalar(RowSchema.Type from, Type to) {

@@ -11,7 +11,9 @@ import dev.reprise.plugins.lake.parquet.ParquetLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
@@ -101,6 +103,35 @@ final class IcebergSink implements PreparingSink, ReadableSink, Sink.Marks {
   @Override
   public boolean hasOtherWriters(String publisher) {
     return !new SoleWriterNote(publisher).holds(place.load());
+  }
+
+  /** A column rounds a decimal to its scale, and most cut a time to microseconds. */
+  @Override
+  public @Nullable List<@Nullable String> storedKeys(RowSchema schema, List<TableRow> rows) {
+    List<Integer> places = schema.key().stream().map(schema::indexOf).toList();
+    List<RowSchema.Type> types =
+        places.stream().map(it -> schema.columns().get(it).type()).toList();
+    if (types.stream().noneMatch(ColumnMapping::mayRound)) {
+      return null;
+    }
+    BaseTable table = place.load();
+    List<String> columns = ColumnIds.asNoted(table, writer, withId(schema)).key();
+    List<UnaryOperator<Object>> conversions = new ArrayList<>();
+    for (int i = 0; i < places.size(); i++) {
+      conversions.add(ColumnMapping.ofKey(types.get(i), table.schema().findType(columns.get(i))));
+    }
+    List<@Nullable String> keys = new ArrayList<>();
+    for (TableRow row : rows) {
+      var key = new StringBuilder();
+      for (int i = 0; i < places.size(); i++) {
+        Object given = row.values().get(places.get(i));
+        Object value = given == null ? null : conversions.get(i).apply(given);
+        String text = value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : "" + value;
+        key.append(value == null ? -1 : text.length()).append(':').append(text);
+      }
+      keys.add(key.toString());
+    }
+    return keys;
   }
 
   @Override

@@ -1,12 +1,17 @@
 package dev.reprise.plugins.lake.iceberg;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.TableRow;
 import dev.reprise.junit.connectors.SinkKit;
 import dev.reprise.junit.connectors.SinkKit.Item;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +21,7 @@ import org.apache.iceberg.data.IcebergGenerics;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +56,26 @@ class IcebergSinkTest {
       throws Exception {
     create(catalog, List.of("item"));
     SinkKit.assertKeepsLastRows(() -> sink(catalog, bytes), this::rows, bytes);
+  }
+
+  @Test
+  void timesThatAColumnCutsToOneNameOneRow() throws IOException {
+    var schema =
+        new RowSchema(
+            List.of(
+                new RowSchema.Field("item", RowSchema.Type.of(RowSchema.TypeName.INSTANT), false)),
+            List.of("item"));
+    List<TableRow> rows = new ArrayList<>();
+    for (int nanos : List.of(1_000, 1_999, 2_000)) {
+      rows.add(
+          new TableRow(
+              TableRow.Change.DELETE, "", "" + nanos, List.of(Instant.ofEpochSecond(0, nanos))));
+    }
+    try (Sink sink = sink("rest", 0)) {
+      sink.check(schema);
+      var keys = requireNonNull(sink.storedKeys(schema, rows));
+      assertThat(keys.get(1)).isEqualTo(keys.get(0)).isNotEqualTo(keys.get(2));
+    }
   }
 
   private void create(String catalog, List<String> key) throws IOException {

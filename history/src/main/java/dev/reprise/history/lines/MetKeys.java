@@ -10,11 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Finds the keys that were written in several ways which a table may take for one. Only the table
- * knows whether it does.
- */
-final class KeySpellings implements Closeable {
+/** Lists the keys of tables that a repair meets. Only a table knows which of those are one row. */
+final class MetKeys implements Closeable {
   private final KeyTable table;
 
   /** Each key of a table, once. */
@@ -23,24 +20,15 @@ final class KeySpellings implements Closeable {
   private long metKeys;
   private final List<String> tables = new ArrayList<>();
 
-  /**
-   * It adds a row for each {@linkplain OutputKey#folded folded} key, with its last spelling, and
-   * one for each key.
-   */
-  KeySpellings(KeyTable table, Spool met) {
+  /** It adds a row to {@code table} for each key. */
+  MetKeys(KeyTable table, Spool met) {
     this.met = met;
     this.table = table;
   }
 
   /** Takes a line of either side. */
   void note(KeySpace space, OutputKey key, Bytes line) throws IOException {
-    OutputKey folded = OutputKey.folded(space, line);
-    if (folded != null) {
-      KeyTable.Row row = table.select(folded);
-      row.unknown |= row.hasValue && row.was != key.low();
-      row.hasValue = true;
-      row.was = key.low();
-      table.put(row);
+    if (space.form() == KeySpace.Form.COLUMNS) {
       meet(space.table(), key.ofWholeRow(space), requireNonNull(OutputKey.bytesOf(line)));
     }
   }
@@ -76,11 +64,6 @@ final class KeySpellings implements Closeable {
       }
       out.commit();
     }
-  }
-
-  boolean areSeveral(KeySpace space, Bytes line) {
-    OutputKey folded = OutputKey.folded(space, line);
-    return folded != null && table.select(folded).unknown;
   }
 
   @Override

@@ -1,0 +1,70 @@
+package dev.reprise.plugins.postgres;
+
+import java.sql.Array;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@linkplain SpeltRow#note notes} on a table's rows, by the rows' {@linkplain KeyForms#nameIn
+ * names}. They lie among the marks, so that they need no further rights. They are filed under no
+ * table, with the table's name as their family, since a table's own marks are read whole.
+ */
+record SpellingNotes(OwnTables own) {
+  private String where() throws SQLException {
+    return "table_name = '' AND family = " + Sql.literal(own.connection(), own.table().name());
+  }
+
+  private String marks() {
+    return own.table().beside(OwnTables.MARKS);
+  }
+
+  boolean exist() throws SQLException {
+    return !Sql.texts(
+            own.connection(), "SELECT 1 FROM %s WHERE %s LIMIT 1".formatted(marks(), where()))
+        .isEmpty();
+  }
+
+  /** SQL for the note on the row with a name, which is null if it has none. */
+  String of(String name) throws SQLException {
+    return exist()
+        ? "(SELECT mark::text[] FROM %s WHERE %s AND writer = %s::text)"
+            .formatted(marks(), where(), name)
+        : "NULL::text[]";
+  }
+
+  static List<String> read(@Nullable Array note) throws SQLException {
+    return note == null ? List.of() : List.of((String[]) note.getArray());
+  }
+
+  /** An empty note removes its row's. */
+  void replace(Map<String, List<String>> notes) throws SQLException {
+    String[] gone = names(notes, true);
+    String[] kept = names(notes, false);
+    if (gone.length > 0) {
+      Sql.update(
+          own.connection(),
+          "DELETE FROM %s WHERE %s AND writer = ANY (?)".formatted(marks(), where()),
+          (Object) gone);
+    }
+    if (kept.length > 0) {
+      Sql.update(
+          own.connection(),
+          "INSERT INTO %s SELECT '', ?, * FROM unnest(?::text[], ?::text[]) ON CONFLICT (table_name, family, writer) DO UPDATE SET mark = excluded.mark"
+              .formatted(marks()),
+          own.table().name(),
+          kept,
+          notes.values().stream()
+              .filter(it -> !it.isEmpty())
+              .map(ValueText::textArray)
+              .toArray(String[]::new));
+    }
+  }
+
+  private static String[] names(Map<String, List<String>> notes, boolean empty) {
+    return notes.keySet().stream()
+        .filter(it -> List.of().equals(notes.get(it)) == empty)
+        .toArray(String[]::new);
+  }
+}
