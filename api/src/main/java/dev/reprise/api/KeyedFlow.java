@@ -71,9 +71,10 @@ public interface KeyedFlow<K, T> {
   Broadcast<K, T> broadcast(String name);
 
   /**
-   * Gives each task of the next operator a copy of these tables. A table whose input has event time
-   * holds that operator's watermark back like any input; one that is untimed does so only with
-   * {@link #inTimeOrder}.
+   * Gives each task of the next operator a copy of these tables. The operator's inputs wait until a
+   * table's bounded inputs have been loaded. A table whose input has event time holds that
+   * operator's watermark back like any input; one that is untimed does so only with {@link
+   * #inTimeOrder}.
    */
   KeyedFlow<K, T> reading(Broadcast<?, ?>... tables);
 

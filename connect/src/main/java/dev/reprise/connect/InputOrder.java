@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param after {@code after=NAME,NAME}: until then, it holds event time back
  * @param continues {@code continues=NAME}: until then, its watermark follows that input's
+ * @param holdsReaders false for {@code awaited=false}: the readers of a broadcast table that this
+ *     input fills don't wait for its end
  */
-public record InputOrder(List<String> after, @Nullable String continues) {
+public record InputOrder(List<String> after, @Nullable String continues, boolean holdsReaders) {
   static InputOrder take(Options options) {
     String after = options.take("after", "[^,]+(,[^,]+)*", "inputs' names, with commas between");
     return new InputOrder(
         after == null ? List.of() : List.of(after.split(",")),
-        options.take("continues", "[^,]+", "one input's name"));
+        options.take("continues", "[^,]+", "one input's name"),
+        !"false".equals(options.take("awaited", "true|false", "true or false")));
   }
 
   public List<String> awaited() {

@@ -24,9 +24,10 @@ class InputUrlTest {
     assertThat(InputUrl.parse(s3).rate()).isEqualTo(5);
     assertThat(InputUrl.parse("k://t?idle=90s&a=b"))
         .isEqualTo(
-            new InputUrl("k://t?a=b", 0, Duration.ofSeconds(90), new InputOrder(List.of(), null)));
+            new InputUrl(
+                "k://t?a=b", 0, Duration.ofSeconds(90), new InputOrder(List.of(), null, true)));
     assertThat(InputUrl.parse("in?idle=never"))
-        .isEqualTo(new InputUrl("in", 0, null, new InputOrder(List.of(), null)));
+        .isEqualTo(new InputUrl("in", 0, null, new InputOrder(List.of(), null, true)));
   }
 
   @Test

@@ -47,7 +47,11 @@ class RestartedTableTest {
     Files.writeString(rows.resolve("a"), "1\n");
     try (var run = new Recording(dir, 1).use(Ordered.class, Map.of("rows", rows.toString()))) {
       for (int attempt = 0; attempt < 3; attempt++) {
-        run.feed(2000, 50).start(1, Set.of("in", "rows", "table", "op")).commit();
+        run.feed(2000, 50).start(1, Set.of("in", "rows", "table", "op"));
+        if (attempt == 0) {
+          run.commit().commitAfter(0); // One epoch loads the table, and the next tells of that.
+        }
+        run.commit();
       }
       var subject = new Trial.Subject(null, new Answers());
       Trial trial =

@@ -27,6 +27,7 @@ import dev.reprise.runtime.Quiescence;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.Checked;
@@ -363,7 +364,13 @@ public final class Recording implements AutoCloseable {
   public Recording inject() {
     read = events();
     long epoch = history.lastEpoch() + 1;
-    deployment.inject(new Barrier(epoch, capture, false, Standing.of(history.snapshots())));
+    deployment.inject(
+        new Barrier(
+            epoch,
+            capture,
+            false,
+            Standing.of(history.snapshots()),
+            InputProgress.of(history.version().plan(), submission.inputs(), history.snapshots())));
     return this;
   }
 
@@ -379,6 +386,7 @@ public final class Recording implements AutoCloseable {
           deployment.committedBefore(epoch + 1);
         }
         case Report.Recorded done -> recorded = done;
+        case Report.BarrierWanted _ -> {} // The test says when epochs end.
         case Report other -> throw new AssertionError(other);
       }
     }

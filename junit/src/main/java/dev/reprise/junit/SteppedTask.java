@@ -102,6 +102,10 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
     return hasCause() || watermark() > sentWatermark;
   }
 
+  final boolean isDrained() {
+    return sentWatermark == Long.MAX_VALUE;
+  }
+
   final void step() {
     Outbox outbox = task().outbox();
     outbox.beginEpoch(false);

@@ -6,6 +6,7 @@ import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.TableWaits;
 import dev.reprise.runtime.planning.StateMeaningCheck;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.state.KeyedState;
@@ -23,7 +24,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -44,6 +47,7 @@ final class Stepper implements AutoCloseable {
   private final Map<String, Integer> partitions;
   private final int parallelism;
   private Supplier<PipelineDefinition> code;
+  private Dataflow dataflow;
   private final long seed;
   private final Map<String, TestInput> inputs = new TreeMap<>();
   private final Map<String, TestOutput> outputs = new TreeMap<>();
@@ -91,7 +95,7 @@ final class Stepper implements AutoCloseable {
 
   /** Starts the plan's tasks from the snapshots that {@code written} took. */
   private void deploy(Plan written, List<TaskSnapshot> snapshots) {
-    Dataflow dataflow = define();
+    dataflow = define();
     for (Plan.Operator operator : plan.operators()) {
       String name = operator.name();
       if (dataflow.stage(name).logic() instanceof Logic.Source<?> source) {
@@ -152,7 +156,23 @@ final class Stepper implements AutoCloseable {
     if (failure != null) {
       throw new AssertionError("the pipeline has already failed", failure);
     }
-    for (var ready = ready(); !ready.isEmpty(); ready = ready()) {
+    var waits = new TableWaits(dataflow, plan, it -> input(it).hasEnded(), _ -> List.of());
+    Set<String> waiting = new TreeSet<>(inputs.keySet());
+    // An input starts only once nothing is in flight, as it does after a barrier.
+    while (waiting.removeIf(input -> waits.of(input).stream().allMatch(this::isDrained))) {
+      runAllBut(waiting);
+    }
+    tasks.forEach(this::checkSettled);
+  }
+
+  private boolean isDrained(String operator) {
+    return plan.tasks(operator).stream()
+        .map(it -> tasks.get(it.id()))
+        .allMatch(SteppedTask::isDrained);
+  }
+
+  private void runAllBut(Set<String> waiting) {
+    for (var ready = ready(waiting); !ready.isEmpty(); ready = ready(waiting)) {
       SteppedTask task = ready.get(random.nextInt(ready.size()));
       try {
         task.step();
@@ -164,7 +184,6 @@ final class Stepper implements AutoCloseable {
         throw failure;
       }
     }
-    tasks.forEach(this::checkSettled);
   }
 
   private void checkSettled(SteppedTask stepped) {
@@ -178,8 +197,10 @@ final class Stepper implements AutoCloseable {
     }
   }
 
-  private List<SteppedTask> ready() {
-    return tasks.stream().filter(SteppedTask::ready).toList();
+  private List<SteppedTask> ready(Set<String> waiting) {
+    return tasks.stream()
+        .filter(it -> it.ready() && !waiting.contains(it.self.operator().name()))
+        .toList();
   }
 
   void endInputs() {

@@ -127,6 +127,10 @@ final class TestInput {
     return partitions.size();
   }
 
+  boolean hasEnded() {
+    return ended;
+  }
+
   /** Whether a partition that has not ended has records, or its end, to be read. */
   boolean hasMore(int partition) {
     return ended || !partitions.get(partition).isEmpty();

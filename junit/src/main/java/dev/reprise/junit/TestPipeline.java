@@ -170,7 +170,10 @@ public final class TestPipeline implements AutoCloseable {
     return this;
   }
 
-  /** Ends every input, which fires all remaining windows and timers. */
+  /**
+   * Ends every input, which fires all remaining windows and timers. The inputs are then bounded, so
+   * what is still queued for a broadcast table comes before what is queued for its readers.
+   */
   public TestPipeline finish() {
     stepper().endInputs();
     return run();

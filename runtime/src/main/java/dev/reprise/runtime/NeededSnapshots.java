@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -17,8 +18,9 @@ final class NeededSnapshots {
   private NeededSnapshots() {}
 
   /**
-   * A keyed operator needs its tasks' runs, its counts of dropped timers, and the extremes of its
-   * watermarks. A source needs all, since its partitions may have been any task's.
+   * A keyed operator needs its tasks' runs, its counts of dropped timers, the extremes of its
+   * watermarks, and whether it is drained. A source needs all, since its partitions may have been
+   * any task's.
    */
   static List<TaskSnapshot> of(Set<Integer> tasks, Plan plan, List<TaskSnapshot> all) {
     List<TaskSnapshot> lean = Runs.neededBy(tasks, plan, all);
@@ -27,6 +29,9 @@ final class NeededSnapshots {
       extremes.add(Collections.min(alike, comparingLong(TaskSnapshot::watermark)));
       extremes.add(Collections.max(alike, comparingLong(TaskSnapshot::watermark)));
       extremes.add(Collections.max(alike, comparingLong(it -> EndOfInput.last(it.watermark()))));
+      extremes.add(
+          Collections.min(
+              alike, comparing(TaskSnapshot::drained).thenComparingLong(TaskSnapshot::watermark)));
     }
     return lean.stream()
         .filter(it ->

@@ -1,12 +1,19 @@
 package dev.reprise.runtime;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Source;
 import dev.reprise.capture.recorder.CompressionTrials;
 import dev.reprise.capture.recorder.Recording;
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.InputOrder;
+import dev.reprise.connect.InputUrl;
 import dev.reprise.connect.sink.Staging;
 import dev.reprise.connect.source.SharedListing;
+import dev.reprise.data.record.Rule;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.task.TableWaits;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Credit;
 import dev.reprise.runtime.exchange.NodeShuffles;
@@ -18,6 +25,7 @@ import dev.reprise.store.manifest.RunNames;
 import dev.reprise.store.upload.EpochPacks;
 import dev.reprise.store.upload.UploadQueue;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -25,10 +33,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +69,9 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   /** What a {@link Rehearsal} reads in place of each input. It is null in a real attempt. */
   private final @Nullable Map<String, Source> samples;
+
+  /** By input, so that only one of the node's tasks opens it to ask. */
+  private final Map<String, Boolean> bounded = new ConcurrentHashMap<>();
 
   private final Consumer<Report> reports;
   private final List<TaskRunner> runners = new ArrayList<>();
@@ -196,6 +209,32 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     return samples == null
         ? connectors().source(name, url, encoding)
         : Objects.requireNonNull(samples.get(name));
+  }
+
+  /** By input, as {@link TableWaits#of}. Call it on a task's thread too. */
+  Map<String, Set<String>> tableWaits(Dataflow dataflow) {
+    if (isRehearsal() || !Rule.TABLE_WAIT.isIn(assignment.level())) {
+      return Map.of();
+    }
+    Map<String, String> urls = assignment.submission().inputs();
+    Function<String, InputOrder> order =
+        it -> InputUrl.parse(Objects.requireNonNull(urls.get(it))).order();
+    var waits =
+        new TableWaits(
+            dataflow,
+            assignment.plan(),
+            it -> order.apply(it).holdsReaders() && bounded.computeIfAbsent(it, this::isBounded),
+            it -> order.apply(it).awaited());
+    return urls.keySet().stream().collect(toMap(it -> it, waits::of));
+  }
+
+  private boolean isBounded(String input) {
+    String url = Objects.requireNonNull(assignment.submission().inputs().get(input));
+    try (Source source = source(input, url, null)) {
+      return source.bounded();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   boolean isRehearsal() {

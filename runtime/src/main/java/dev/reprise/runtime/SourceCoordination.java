@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +21,20 @@ final class SourceCoordination {
 
   private final String input;
   private final InputOrder order;
+  private final Set<String> inputs;
   private final Set<String> before;
   private final List<String> continued;
-  private final boolean awaited;
+  private final Set<String> loaders;
+  private final Set<String> awaited;
   private final Source.@Nullable Coordinator coordinator;
   private final boolean bounded;
   private final boolean decides;
 
   private boolean waits;
+  private boolean awaitsTables;
+  private boolean awaitsTimers;
+  private boolean anyWaits;
+  private boolean endIsAwaited;
   private long inherited = Long.MIN_VALUE;
   private @Nullable String committed;
   private String decided = "";
@@ -38,15 +46,24 @@ final class SourceCoordination {
    * Makes one task's.
    *
    * @param urls of all the inputs
+   * @param loaders by input, what it waits for on the way to its broadcast tables
    * @param decides whether it is the one task that advances the coordinator
    */
   SourceCoordination(
-      String input, InputOrder order, Map<String, String> urls, Source source, boolean decides) {
+      String input,
+      InputOrder order,
+      Map<String, String> urls,
+      Map<String, Set<String>> loaders,
+      Source source,
+      boolean decides) {
     this.input = input;
     this.order = order;
     this.continued = order.allContinuedAmong(urls);
     this.before = order.allAwaitedAmong(urls);
-    this.awaited = InputOrder.awaitedAmong(urls).contains(input);
+    this.inputs = urls.keySet();
+    this.loaders = loaders.getOrDefault(input, Set.of());
+    this.awaited = new TreeSet<>(InputOrder.awaitedAmong(urls));
+    loaders.values().forEach(awaited::addAll);
     this.coordinator = source.coordinator();
     this.bounded = source.bounded();
     this.decides = decides;
@@ -76,7 +93,14 @@ final class SourceCoordination {
   }
 
   private void take(Map<String, InputProgress> commit) throws IOException {
-    waits = before.stream().map(commit::get).anyMatch(it -> it == null || !it.mayBeFollowed());
+    Predicate<String> unfinished = it -> !commit.containsKey(it) || !commit.get(it).mayBeFollowed();
+    Predicate<String> loading = it -> !commit.containsKey(it) || !commit.get(it).ended();
+    waits = before.stream().anyMatch(unfinished);
+    awaitsTables = loaders.stream().anyMatch(loading);
+    // No task asks for a barrier when an operator has fired its last timers.
+    awaitsTimers = awaitsTables && loaders.stream().filter(inputs::contains).noneMatch(loading);
+    anyWaits = awaited.stream().anyMatch(unfinished);
+    endIsAwaited = awaited.contains(input) && loading.test(input);
     inherited = Long.MIN_VALUE;
     for (String each : continued) {
       InputProgress progress = commit.get(each);
@@ -93,14 +117,23 @@ final class SourceCoordination {
     }
   }
 
-  /** Whether an input that comes before this one has yet to end. */
+  /** Whether an input that comes before this one has yet to end, or a table to be loaded. */
   boolean waits() {
-    return waits;
+    return waits || awaitsTables;
   }
 
-  /** Whether it holds event time back, even if it has no partition yet. */
-  boolean holdsTime() {
-    return waits && !order.after().isEmpty() && inherited == Long.MIN_VALUE;
+  /** Whether any of the pipeline's inputs may be waiting. */
+  boolean anyWaits() {
+    return anyWaits;
+  }
+
+  /**
+   * Whether it holds event time back, though its partitions are idle. With {@code after=} it does
+   * so even if it has none yet.
+   */
+  boolean holdsTime(boolean hasPartitions) {
+    return (awaitsTables && hasPartitions)
+        || (waits && !order.after().isEmpty() && inherited == Long.MIN_VALUE);
   }
 
   /** The committed watermark of the input that this one continues. */
@@ -117,13 +150,13 @@ final class SourceCoordination {
 
   /** One barrier commits that end, and the next one tells of it. */
   void partitionEnded(boolean wasTheLast) {
-    if (coordinator != null || (awaited && wasTheLast)) {
+    if (coordinator != null || (endIsAwaited && wasTheLast)) {
       barriersWanted = 2;
     }
   }
 
   boolean wantsBarrier() {
-    return barriersWanted > 0;
+    return barriersWanted > 0 || awaitsTimers;
   }
 
   boolean hasCoordinator() {

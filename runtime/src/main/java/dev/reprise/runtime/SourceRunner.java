@@ -45,7 +45,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -189,17 +188,21 @@ final class SourceRunner extends TaskRunner {
       }
     }
     Map<String, String> inputs = owner.assignment.submission().inputs();
-    Set<String> awaited = InputOrder.awaitedAmong(inputs);
     String name = self.operator().name();
-    if (awaited.contains(name)) {
+    if (InputOrder.awaitedAmong(inputs).contains(name)) {
       InputOrder.checkAwaited(name, source);
     }
     openEpoch = owner.assignment.firstEpoch();
-    coordination = new SourceCoordination(name, input.order(), inputs, source, self.index() == 0);
-    coordination.start(InputProgress.of(inputs, owner.assignment.restore()));
+    coordination =
+        new SourceCoordination(
+            name, input.order(), inputs, owner.tableWaits(dataflow), source, self.index() == 0);
+    Plan plan = owner.assignment.plan();
+    coordination.start(InputProgress.of(plan, inputs, owner.assignment.restore()));
+    if (bounded && self.operator().partitions().isEmpty()) {
+      coordination.partitionEnded(true);
+    }
     patient =
         bounded
-            && awaited.isEmpty()
             && !coordination.hasCoordinator()
             && dataflow.stages().stream()
                 .noneMatch(it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null)
@@ -211,7 +214,6 @@ final class SourceRunner extends TaskRunner {
     shareRate();
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
     LogHeader start = header(watermark, watermark, intake.start());
-    Plan plan = owner.assignment.plan();
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
     task.askBeforeRefusing(this::committedWatermark);
     boolean read = WatermarkUse.possibleIn(dataflow.definedBy());
@@ -339,6 +341,7 @@ final class SourceRunner extends TaskRunner {
   @Override
   long step(long now) throws IOException {
     readAll = false;
+    hurry();
     seenFiles.write(now);
     long onceIdle = idleWatermark.after(task);
     if (idle()) {
@@ -363,7 +366,6 @@ final class SourceRunner extends TaskRunner {
       coordination.atBarrier(barrier.inputs());
       endEpoch(barrier.withoutInputs());
       openEpoch = barrier.epoch() + 1;
-      hurry();
       return 0;
     }
     if (task.watermark() == Long.MAX_VALUE) {
@@ -402,7 +404,7 @@ final class SourceRunner extends TaskRunner {
         return SHORTEST_POLL_NANOS;
       }
     }
-    if (lead.mustWait(shipper.consumersWatermark(), patient, now)) {
+    if (lead.mustWait(shipper.consumersWatermark(), patient && !coordination.anyWaits(), now)) {
       if (input.rate() > 0) {
         // The slowest task sets the pace, and says for itself whether it is behind.
         rate.forgo(now);
@@ -497,7 +499,6 @@ final class SourceRunner extends TaskRunner {
     intake.counted(partition, count);
     if (read.ended()) {
       coordination.partitionEnded(task.watermark() == Long.MAX_VALUE);
-      hurry();
     }
     rate.spend(count);
     schedule.read(partition, count, read.status() != Source.Status.MORE);
@@ -547,7 +548,7 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   boolean idle() {
-    return discovered && intake.idle() && !coordination.holdsTime();
+    return discovered && intake.idle() && !coordination.holdsTime(!task.positions().isEmpty());
   }
 
   @Override

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.task.TableWaits;
 import dev.reprise.fixtures.Await;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.Planner;
 import dev.reprise.store.Checked;
@@ -51,6 +53,7 @@ final class LocalPipeline implements AutoCloseable {
   private BlockingQueue<Report> reports;
   private Deployment deployment;
   private Set<String> capture;
+  private Map<String, String> inputs;
   private long attempt;
   private long committedAttempt;
   private long epoch = 1;
@@ -81,7 +84,7 @@ final class LocalPipeline implements AutoCloseable {
         .flatMap(operator -> operator.ports().stream())
         .filter(Plan.Port::sink)
         .forEach(port -> outputs.put(port.target(), output));
-    Map<String, String> inputs = new HashMap<>(otherInputs);
+    inputs = new HashMap<>(otherInputs);
     inputs.put("in", input);
     plan = Planner.plan(() -> definition, Map.of(), inputs, outputs, parallelism);
     oncePlanned.run();
@@ -117,7 +120,13 @@ final class LocalPipeline implements AutoCloseable {
   }
 
   void inject() {
-    deployment.inject(new Barrier(epoch++, capture, holds, Standing.of(snapshots)));
+    deployment.inject(
+        new Barrier(
+            epoch++,
+            capture,
+            holds,
+            Standing.of(snapshots),
+            InputProgress.of(plan, inputs, snapshots)));
   }
 
   /** Ends an epoch, and returns whether it was the last. */
@@ -155,6 +164,10 @@ final class LocalPipeline implements AutoCloseable {
   }
 
   LocalPipeline finish() throws Exception {
+    if (!TableWaits.loaders(plan).isEmpty()) {
+      until("the end", this::commit); // Only barriers tell the inputs that a table is loaded.
+      return this;
+    }
     await(Report.Drained.class);
     if (!commit()) {
       throw new AssertionError("the epoch after Drained was not the last");

@@ -19,7 +19,8 @@ class SourceCoordinationTest {
     var ended = new InputProgress(true, Long.MIN_VALUE, null, Map.of());
     var reading = new InputProgress(false, 7, null, Map.of());
     try (var source = new Connectors("p", Connectors.class.getClassLoader()).source("live", url)) {
-      var live = new SourceCoordination("live", InputUrl.parse(url).order(), urls, source, true);
+      var live =
+          new SourceCoordination("live", InputUrl.parse(url).order(), urls, Map.of(), source, true);
 
       live.start(Map.of("customers", reading, "archive", ended));
       assertThat(live.waits()).isTrue();

@@ -528,7 +528,7 @@ final class Attempt {
             last ? Set.of() : toRecord(openEpoch + 1),
             barrierHolds || retiring != null,
             Standing.of(history.snapshots()),
-            InputProgress.of(version.submission().inputs(), history.snapshots()));
+            InputProgress.of(version.plan(), version.submission().inputs(), history.snapshots()));
     age.barrierSent(openEpoch++);
     cautiousEpochs = Math.max(0, cautiousEpochs - 1);
     closedStartWall = openedAtWall;

@@ -210,7 +210,9 @@ final class ModelTasks implements Deployment {
       Violation.check(
           barrier
               .inputs()
-              .equals(InputProgress.of(assignment.submission().inputs(), assignment.restore())),
+              .equals(
+                  InputProgress.of(
+                      assignment.plan(), assignment.submission().inputs(), assignment.restore())),
           "an attempt's first barrier tells of the commit that it started from",
           barrier);
       return;

@@ -77,7 +77,9 @@ public enum Rule {
    * A change is seen in an Avro fixed, in a list that a record made, and in a session's late
    * record.
    */
-  HIDDEN_CHANGES(6);
+  HIDDEN_CHANGES(6),
+  /** An input waits for the bounded broadcast tables that its records will meet. */
+  TABLE_WAIT(7);
 
   /** The version of this release's rules. It is 4 for 0.4.0, 3 for 0.3.0, and 0 before that. */
   public static final int CURRENT = 7;

@@ -57,7 +57,7 @@ public enum Example {
       Charges.draw(CHARGES, seed).write(in);
       return List.of(
           "--in", "charges=" + in.resolve("charges") + "?rate=2000",
-          "--in", "rules=" + in.resolve("rules") + "?rate=5");
+          "--in", "rules=" + in.resolve("rules") + "?rate=5&awaited=false");
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.IdleWatermark;
 import dev.reprise.engine.task.SourceTask;
+import dev.reprise.engine.task.TableWaits;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Frame;
@@ -47,6 +48,9 @@ final class SourceRun extends TaskRun {
   private boolean spoken;
 
   private boolean holdsTime;
+
+  /** The version of the rules that production followed in this epoch. */
+  private int rules;
 
   /** Null unless production's partitions could fall idle over lines that this code reads. */
   private @Nullable Wakefulness wakefulness;
@@ -91,6 +95,7 @@ final class SourceRun extends TaskRun {
   void begin(EpochRun run, LogHeader production) throws IOException {
     isEmitted = restartsElsewhere ? task().emittedWatermark() : isEmitted;
     delay = delayIn(player().dataflow());
+    rules = production.rules();
     holdsTime =
         heldTime(run, run.capture().closing(requireNonNull(recorded)))
             || run.capture().starting().stream().anyMatch(it -> heldTime(run, it));
@@ -276,16 +281,18 @@ final class SourceRun extends TaskRun {
   }
 
   /**
-   * Whether a snapshot shows this task waiting for its turn, with no partition and yet not idle.
+   * Whether a snapshot shows this task waiting for its turn, with nothing to read and yet not idle.
    */
   private boolean heldTime(EpochRun run, TaskSnapshot at) {
     String url = run.capture().version().submission().inputs().get(at.operator());
     return at.operator().equals(self.operator().name())
         && at.index() == self.index()
-        && at.positions().isEmpty()
+        && at.positions().stream().allMatch(Position::idle)
         && at.idleUpTo() == null
         && url != null
-        && !InputUrl.parse(url).order().after().isEmpty();
+        && (!InputUrl.parse(url).order().after().isEmpty()
+            || (Rule.TABLE_WAIT.isIn(rules)
+                && !TableWaits.tablesMetBy(setting.wiring().was, at.operator()).isEmpty()));
   }
 
   private boolean isIdle() {

@@ -78,6 +78,17 @@ class BroadcastTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void recordsFindABoundedTableLoaded(long seed) {
+    try (var test = TestPipeline.of(() -> untimed(keyed -> keyed)).seed(seed)) {
+      test.send("a", new Event(0, "x", 0));
+      test.send("rules", new Rule("x", 1), new Rule("y", 3), new Rule("x", 2)).finish();
+
+      assertThat(test.output("out", String.class)).containsExactly("x=2[2, 3]", "x woke to 2");
+    }
+  }
+
   @Test
   void aTimedTableHoldsTimersBack() {
     PipelineDefinition code =

@@ -3,7 +3,9 @@ package dev.reprise.runtime.exchange;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.connect.InputOrder;
 import dev.reprise.engine.task.IdleWatermark;
+import dev.reprise.engine.task.TableWaits;
 import dev.reprise.store.manifest.CoordinatorState;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
@@ -15,8 +17,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a commit left an input, on all its tasks.
+ * Where a commit left an input, or an operator that loads a broadcast table, on all its tasks.
  *
+ * @param ended whether it has given all that it ever will
  * @param watermark the lowest of its tasks, or once it has ended the highest that any had
  * @param coordinator its coordinator's state, if it has one
  * @param cursors by partition, if it has a coordinator
@@ -26,9 +29,11 @@ public record InputProgress(
     long watermark,
     @Nullable CoordinatorState coordinator,
     Map<String, Cursor> cursors) {
-  /** By input. It has only those that another waits for, or that have a coordinator. */
-  public static Map<String, InputProgress> of(Map<String, String> urls, List<TaskSnapshot> epoch) {
+  /** By name. It has only those that an input may wait for, or that have a coordinator. */
+  public static Map<String, InputProgress> of(
+      Plan plan, Map<String, String> urls, List<TaskSnapshot> epoch) {
     Set<String> inputs = new TreeSet<>(InputOrder.awaitedAmong(urls));
+    inputs.addAll(TableWaits.loaders(plan));
     epoch.stream().filter(it -> it.coordinator() != null).forEach(it -> inputs.add(it.operator()));
     Map<String, InputProgress> all = new TreeMap<>();
     for (String input : inputs) {
@@ -41,7 +46,10 @@ public record InputProgress(
               .orElse(null);
       if (!tasks.isEmpty()) {
         long lowest = tasks.stream().mapToLong(TaskSnapshot::watermark).min().orElseThrow();
-        boolean ended = lowest == Long.MAX_VALUE;
+        boolean ended =
+            plan.isSource(input)
+                ? lowest == Long.MAX_VALUE
+                : tasks.stream().allMatch(TaskSnapshot::drained);
         all.put(
             input,
             new InputProgress(
