@@ -47,7 +47,7 @@ final class Translator implements Translation {
   static final String CLASS_NAME = "script.Script";
 
   final PipelineOutline outline = new PipelineOutline(this::functionsIn);
-  private final JavaSource source = new JavaSource();
+  private final JavaSource source;
   private final List<String> statements = new ArrayList<>();
   private final OperatorNames operatorNames = new OperatorNames();
   private final OperatorNames outputNames = new OperatorNames();
@@ -82,6 +82,7 @@ final class Translator implements Translation {
   Translator(List<InsertPlan> inserts) {
     this.inserts = inserts;
     settings = inserts.getFirst().settings();
+    source = new JavaSource(settings.planVersion());
     inserts.forEach(it -> findScans(it.query()));
     inserts.forEach(orderNeeds::add);
     for (InsertPlan insert : inserts) {

@@ -3,6 +3,7 @@ package dev.reprise.sql.compile;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.junit.TestPipeline;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.io.IOException;
@@ -26,7 +27,7 @@ class ScriptCasesTest {
   private static final String ANSWER = "--> ";
 
   @ParameterizedTest
-  @ValueSource(strings = {"queries.sql", "formats.sql", "refusals.sql"})
+  @ValueSource(strings = {"queries.sql", "formats.sql", "refusals.sql", "overflows.sql"})
   void eachCaseGivesItsAnswer(String name) throws IOException {
     Path file = CASES.resolve(name);
     String answered = answered(Files.readString(file));
@@ -50,9 +51,10 @@ class ScriptCasesTest {
     return answered.toString();
   }
 
-  /** A comment such as "-- in: TEXT" gives a line to the table called t. */
+  /** A comment such as "-- in: TEXT" gives a line to the table called t, and "-- plan version 1" compiles the case by that. */
   private static Stream<String> answer(String script) throws IOException {
-    try (var test = TestPipeline.of(SqlScript.of(script))) {
+    int version = script.contains("-- plan version 1") ? PlanRule.FIRST : PlanRule.CURRENT;
+    try (var test = TestPipeline.of(SqlScript.of(script, version))) {
       String own = script.substring(script.indexOf('\n'));
       for (String table : List.of("orders", "rates")) {
         if (own.contains(" " + table)) {

@@ -76,7 +76,7 @@ class TableOptionsTest {
                   + " FROM g JOIN t FOR SYSTEM_TIME AS OF g.p ON n = k_id";
         };
     String script =
-        "CREATE TABLE t (k_id INT PRIMARY KEY NOT ENFORCED, s STRING, d DECIMAL(5, 2), ts TIMESTAMP(3)) WITH (%s); %s"
+        "CREATE TABLE t (k_id INT PRIMARY KEY NOT ENFORCED, s STRING, d DECIMAL(5, 2), ts TIMESTAMP(3)) WITH (%s);\n%s"
             .formatted(options, query);
     try (var functions = new FunctionCatalog()) {
       var session = new SqlSession(functions);

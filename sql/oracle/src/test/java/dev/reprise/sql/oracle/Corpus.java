@@ -3,6 +3,7 @@ package dev.reprise.sql.oracle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.api.internal.PlanRule;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +32,10 @@ final class Corpus {
         WITH ('connector' = 'filesystem', 'path' = 'FOLDER', 'format' = 'FORMAT', 'FORMAT.ignore-parse-errors' = 'true')
       """;
 
+  /** The blocks in which Flink wraps a number around, or makes NULL of it. */
+  private static final Set<String> OVERFLOWING =
+      Set.of("arithmetic", "decimals", "rounding", "casts-of-numbers", "group-of-other-types");
+
   private Corpus() {}
 
   /** Writes the tables into a folder, and returns the questions about them. */
@@ -44,10 +50,10 @@ final class Corpus {
         List.of(
             "SET 'table.local-time-zone' = 'Europe/Paris'", VALUES + SampleTables.options(values));
     blocks("expressions.sql")
-        .forEach((name, text) ->
-            questions.add(
-                new Question(
-                    name, setup, text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v")))));
+        .forEach((name, text) -> {
+          String query = text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v"));
+          questions.add(new Question(name, setup, query, query, planVersion(name)));
+        });
     questions.addAll(Spellings.questions(dir));
 
     return questions;
@@ -68,9 +74,18 @@ final class Corpus {
           before.addAll(List.of(versions.getFirst().split(";\n")));
           String query = before.removeLast();
           questions.add(
-              new Question(name, before, query, versions.size() == 1 ? query : versions.getLast()));
+              new Question(
+                  name,
+                  before,
+                  query,
+                  versions.size() == 1 ? query : versions.getLast(),
+                  planVersion(name)));
         });
     return questions;
+  }
+
+  private static int planVersion(String block) {
+    return OVERFLOWING.contains(block) ? PlanRule.FIRST : PlanRule.CURRENT;
   }
 
   private static Map<String, String> blocks(String file) throws IOException {

@@ -1,5 +1,6 @@
 package dev.reprise.sql.oracle;
 
+import dev.reprise.api.internal.PlanRule;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -9,8 +10,9 @@ import java.util.regex.Pattern;
  *
  * @param before the statements that come before it, such as those that create its tables
  * @param forFlink the query that Flink is asked, which differs only where Flink can't run ours
+ * @param planVersion the first, if only that does as Flink does in this query
  */
-record Question(String name, List<String> before, String query, String forFlink) {
+record Question(String name, List<String> before, String query, String forFlink, int planVersion) {
   /** Leaves out the tables that nothing mentions, since Flink is slow to create each. */
   Question {
     String all = String.join(" ", before) + " " + query + " " + forFlink;
@@ -22,6 +24,10 @@ record Question(String name, List<String> before, String query, String forFlink)
                         .matcher(all.replace(it, ""))
                         .find())
             .toList();
+  }
+
+  Question(String name, List<String> before, String query, String forFlink) {
+    this(name, before, query, forFlink, PlanRule.CURRENT);
   }
 
   Question(String name, List<String> before, String query) {

@@ -59,7 +59,7 @@ final class RepriseRunner implements AutoCloseable {
     statements.add("INSERT INTO answer " + question.query());
     String script = String.join(";\n", statements) + ";\n";
     Files.writeString(dir.resolve("query.sql"), script);
-    return SqlCompiler.compile(script, dir.resolve("query.jar"));
+    return SqlCompiler.compile(script, dir.resolve("query.jar"), question.planVersion());
   }
 
   /** Runs in the test kit alone, which does the same every time. */

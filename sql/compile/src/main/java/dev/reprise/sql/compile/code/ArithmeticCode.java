@@ -15,13 +15,14 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Writes arithmetic on numbers, times and intervals, and comparisons. */
 record ArithmeticCode(JavaSource source, CastCode casts) {
-  private static final Map<String, String> DECIMAL_METHODS =
-      Map.of("+", "add", "-", "subtract", "*", "multiply", "/", "divide", "%", "mod");
+  private static final Map<String, String> METHODS =
+      Map.of("+", "add", "-", "subtract", "*", "multiply", "/", "divide", "%", "remainder");
+  private static final RelDataType BIGINT = SqlTypes.of(SqlTypeName.BIGINT);
   private static final RelDataType TIMESTAMP =
       SqlTypes.of(SqlTypeName.TIMESTAMP, SqlTypes.MAX_TIMESTAMP_PRECISION);
   private static final long DAY_MILLIS = 86_400_000;
 
-  /** {@code sign} is Java's. Whole numbers overflow as they do in Java. */
+  /** {@code sign} is Java's. */
   JavaValue binary(String sign, List<JavaValue> operands, RelDataType type) {
     return source.strict(
         operands,
@@ -38,30 +39,38 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
                 SqlTypes.text(a.type()) + " " + sign + " " + SqlTypes.text(b.type()));
           } else if (areDecimals(a, b)) {
             RelDataType exact = SqlTypeUtil.isDecimal(type) ? type : SqlTypes.decimal(38, 18);
-            return casts.cast(
-                JavaValue.nullable(
-                    "DecimalMath.%s(%s, %s, %s, %s)"
+            String code =
+                sign.equals("/")
+                    ? "DecimalMath.divide(%s, %s)".formatted(decimal(a), decimal(b))
+                    : "%s.%s(%s)".formatted(decimal(a), METHODS.get(sign), decimal(b));
+            return casts.cast(CastCode.fitted(source, JavaValue.notNull(code, exact), exact), type);
+          } else if (SqlTypeUtil.isApproximateNumeric(type)) {
+            return JavaValue.notNull(
+                "((%s) ((%1$s) %s %s %s))"
+                    .formatted(
+                        source.type(SqlTypes.nullable(type, false)),
+                        primitive(a),
+                        sign,
+                        primitive(b)),
+                type);
+          } else if (values.stream().anyMatch(it -> SqlTypeUtil.isApproximateNumeric(it.type()))) {
+            // An interval that is multiplied or divided.
+            return CastCode.number(
+                source,
+                JavaValue.notNull(
+                    "(%s%s %s %s)"
                         .formatted(
-                            DECIMAL_METHODS.get(sign),
-                            decimal(a),
-                            decimal(b),
-                            exact.getPrecision(),
-                            exact.getScale()),
-                    exact),
+                            SqlTypeUtil.isApproximateNumeric(a.type())
+                                    && source.bits(type) == Long.SIZE
+                                ? "(double) "
+                                : "",
+                            a,
+                            sign,
+                            b),
+                    SqlTypes.of(SqlTypeName.DOUBLE)),
                 type);
           }
-          String primitive = source.type(SqlTypes.nullable(type, false));
-          String widened =
-              SqlTypeUtil.isApproximateNumeric(type) || primitive.equals("long")
-                  ? "("
-                      + (SqlTypeUtil.isApproximateNumeric(a.type()) && primitive.equals("long")
-                          ? "double"
-                          : primitive)
-                      + ") "
-                  : "";
-          return JavaValue.notNull(
-              "((%s) (%s%s %s %s))".formatted(primitive, widened, primitive(a), sign, primitive(b)),
-              type);
+          return whole(exactly(a, sign, b, type), type);
         });
   }
 
@@ -69,30 +78,44 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
     return source.strict(
         value,
         it ->
-            new JavaValue(
-                SqlTypeUtil.isDecimal(it.type())
-                    ? it + ".negate()"
-                    : "((%s) -%s)".formatted(source.type(it.type()), it),
-                it.type()));
+            SqlTypeUtil.isDecimal(it.type())
+                ? new JavaValue(it + ".negate()", it.type())
+                : SqlTypeUtil.isApproximateNumeric(it.type())
+                    ? new JavaValue("(-" + it + ")", it.type())
+                    : whole(exactly("0", "-", it, it.type()), it.type()));
+  }
+
+  /** The code of a long, from that of two whole numbers. An overflow names the type. */
+  private String exactly(Object a, String sign, Object b, RelDataType type) {
+    return sign.equals("%")
+        ? "((long) %s %% %s)".formatted(a, b)
+        : "%s.%s(%s, %s)".formatted(source.overflow(type), METHODS.get(sign), a, b);
+  }
+
+  /** Narrows the code of a long to a type. */
+  private JavaValue whole(String code, RelDataType type) {
+    return CastCode.number(source, JavaValue.notNull(code, BIGINT), type);
   }
 
   private JavaValue shifted(JavaValue given, String sign, JavaValue interval, RelDataType type) {
     JavaValue time =
         given.type().getSqlTypeName() == type.getSqlTypeName() ? given : casts.cast(given, type);
     boolean months = interval.type().getFamily() == SqlTypeFamily.INTERVAL_YEAR_MONTH;
-    String by = "(" + sign + interval + ")";
+    JavaValue by = sign.equals("-") ? negated(interval) : interval;
     return JavaValue.notNull(
         switch (type.getSqlTypeName()) {
           case DATE ->
               months
                   ? "TimeFunctions.addMonthsToDate(%s, %s)".formatted(time, by)
-                  : "(%s + (int) (%s / %sL))".formatted(time, by, DAY_MILLIS);
+                  : whole("(%s + %s / %sL)".formatted(time, by, DAY_MILLIS), type).code();
           case TIME ->
-              months ? time.code() : "Math.floorMod(%s + %s, %s)".formatted(time, by, DAY_MILLIS);
+              months
+                  ? time.code()
+                  : "Math.floorMod(%s + %s %% %s, %3$s)".formatted(time, by, DAY_MILLIS);
           default ->
               months
                   ? "TimeFunctions.addMonths(%s, %s)".formatted(time, by)
-                  : "(%s + %s * 1000L)".formatted(time, by);
+                  : exactly(time, "+", exactly(by, "*", "1000", type), type);
         },
         type);
   }
@@ -112,14 +135,8 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
           String amount =
               unit.yearMonth
                   ? "TimeFunctions.monthsBetween(%s, %s)".formatted(it.get(0), it.get(1))
-                  : "(%s - %s) / 1000".formatted(it.get(1), it.get(0));
-          return JavaValue.notNull(
-              "((%s) (%s / %sL))"
-                  .formatted(
-                      source.type(SqlTypes.nullable(type, false)),
-                      amount,
-                      unit.multiplier.longValue()),
-              type);
+                  : exactly(it.get(1), "-", it.get(0), type) + " / 1000";
+          return whole("(%s / %sL)".formatted(amount, unit.multiplier.longValue()), type);
         });
   }
 

@@ -12,6 +12,7 @@ import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.ImplicitCasts;
 import dev.reprise.sql.plan.types.SqlTypes;
+import dev.reprise.sql.runtime.functions.Overflow;
 import dev.reprise.sql.runtime.functions.TimePart;
 import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedType;
@@ -56,10 +57,10 @@ public record CallCode(JavaSource source, CastCode casts) {
       throw SqlRefused.unsupported(Place.UNKNOWN, name + " to " + arguments.getLast());
     }
     if (SqlTypeUtil.isDecimal(result.type()) && SqlTypeUtil.isDecimal(type)) {
-      return CastCode.fitted(result, type);
+      return CastCode.fitted(source, result, type);
     }
     if (name.startsWith("TO_TIMESTAMP")) {
-      return source.strict(result, it -> CastCode.limit(it, type));
+      return source.strict(result, it -> CastCode.limit(source, it, type));
     }
     // Calcite's lengths of text are only estimates, so nothing is cut or padded to them.
     return ImplicitCasts.changeNothing(result.type(), type)
@@ -91,6 +92,9 @@ public record CallCode(JavaSource source, CastCode casts) {
           }
           if (Stream.of(method.getParameterTypes()).anyMatch(TimeZone.class::equals)) {
             passed.add(casts.namedZone());
+          }
+          if (Stream.of(method.getParameterTypes()).anyMatch(Overflow.class::equals)) {
+            passed.add(source.overflow(SqlTypes.of(SqlTypeName.BIGINT)));
           }
           return new JavaValue(
               "%s.%s(%s)"
@@ -140,7 +144,7 @@ public record CallCode(JavaSource source, CastCode casts) {
                 source.method(
                     values, SqlTypes.nullable(JavaTimes.typeFor(fit.result())), statements));
     return SqlTypeUtil.isDecimal(fit.result())
-        ? CastCode.fitted(result, fit.result())
+        ? CastCode.fitted(source, result, fit.result())
         : JavaTimes.convert(source, NestedCode.copied(source, result), fit.result());
   }
 

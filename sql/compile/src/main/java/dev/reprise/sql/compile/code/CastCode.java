@@ -42,7 +42,7 @@ public final class CastCode {
     return "TimeZone.getTimeZone(" + JavaSource.quote(zone.getId()) + ")";
   }
 
-  /** The result may be NULL if the value may, or if it is a decimal that may overflow. */
+  /** The result is nullable if the value is, or if it is a decimal that may overflow. */
   public JavaValue cast(JavaValue value, RelDataType to) {
     RelDataType from = value.type();
     if (from.getSqlTypeName() == SqlTypeName.NULL) {
@@ -52,7 +52,14 @@ public final class CastCode {
     } else if (from.getSqlTypeName() == to.getSqlTypeName() && !SqlTypes.parts(to).isEmpty()) {
       return NestedCode.convert(source, value, to, this::cast);
     }
-    return source.strict(value, it -> limit(convert(it, to), to));
+    return source.strict(value, it -> limit(source, convert(it, to), to));
+  }
+
+  /** Casts a value that is to be sought among those of a type. It is NULL if none can equal it. */
+  public JavaValue sought(JavaValue value, RelDataType among) {
+    return SqlTypeUtil.isNumeric(value.type()) && !fitsAsItIs(value.type(), among)
+        ? source.orNull(value, it -> cast(it, among))
+        : cast(value, among);
   }
 
   /** A time with a zone is compared with one that has none by what the zone's clocks show. */
@@ -94,7 +101,6 @@ public final class CastCode {
   /** Gives a value that is not NULL the kind of type that is wanted, whatever its precision. */
   private JavaValue convert(JavaValue value, RelDataType to) {
     RelDataType from = value.type();
-    String primitive = source.type(SqlTypes.nullable(to, false));
     if (from.getSqlTypeName() == to.getSqlTypeName() || ImplicitCasts.changeNothing(from, to)) {
       return value;
     } else if (SqlTypeUtil.isBoolean(from) && SqlTypeUtil.isNumeric(to)) {
@@ -105,11 +111,7 @@ public final class CastCode {
     } else if ((SqlTypeUtil.isNumeric(from) || SqlTypeUtil.isInterval(from))
         && (SqlTypeUtil.isNumeric(to) || SqlTypeUtil.isInterval(to))
         && !SqlTypeUtil.isDecimal(to)) {
-      String number =
-          !SqlTypeUtil.isDecimal(from)
-              ? ""
-              : SqlTypeUtil.isApproximateNumeric(to) ? ".doubleValue()" : ".longValue()";
-      return JavaValue.notNull("((" + primitive + ") " + value + number + ")", to);
+      return number(source, value, to);
     }
     String text = SqlTypeUtil.isCharacter(to) ? spelled(value) : null;
     if (text != null) {
@@ -122,6 +124,26 @@ public final class CastCode {
                     Place.UNKNOWN,
                     "a cast from " + SqlTypes.text(from) + " to " + SqlTypes.text(to)));
     return new CallCode(source, this).invoke(fit, List.of(value));
+  }
+
+  /** Gives a number that is not NULL a type that is no decimal. */
+  static JavaValue number(JavaSource source, JavaValue value, RelDataType to) {
+    boolean whole = !SqlTypeUtil.isApproximateNumeric(to);
+    boolean decimal = SqlTypeUtil.isDecimal(value.type());
+    boolean mayOverflow =
+        whole
+            && (decimal
+                || SqlTypeUtil.isApproximateNumeric(value.type())
+                || source.bits(value.type()) > source.bits(to));
+    return JavaValue.notNull(
+        "((%s) %s%s)"
+            .formatted(
+                source.type(SqlTypes.nullable(to, false)),
+                mayOverflow
+                    ? "%s.within(%s, %d)".formatted(source.overflow(to), value, source.bits(to))
+                    : value,
+                !decimal ? "" : whole ? ".longValue()" : ".doubleValue()"),
+        to);
   }
 
   /** The text of a value whose type says how it is written, or null for any other. */
@@ -149,18 +171,23 @@ public final class CastCode {
     };
   }
 
-  /** Gives a decimal of any scale that of the type, or NULL if it has too many digits. */
-  public static JavaValue fitted(JavaValue decimal, RelDataType type) {
+  /** Gives a decimal of any scale that of the type. Too many digits are an overflow. */
+  public static JavaValue fitted(JavaSource source, JavaValue decimal, RelDataType type) {
+    return fitted(source.overflow(type), decimal, type);
+  }
+
+  /** The same with the code of an {@code Overflow}. */
+  public static JavaValue fitted(String overflow, JavaValue decimal, RelDataType type) {
     return JavaValue.nullable(
-        "DecimalMath.fit(%s, %s, %s)".formatted(decimal, type.getPrecision(), type.getScale()),
+        "%s.fit(%s, %s, %s)".formatted(overflow, decimal, type.getPrecision(), type.getScale()),
         type);
   }
 
   /** Rounds, cuts or pads a value to its type. */
-  public static JavaValue limit(JavaValue value, RelDataType to) {
+  public static JavaValue limit(JavaSource source, JavaValue value, RelDataType to) {
     int precision = to.getPrecision();
     if (SqlTypeUtil.isDecimal(to)) {
-      return fitted(value, to);
+      return fitted(source, value, to);
     }
     String code =
         switch (to.getSqlTypeName()) {

@@ -42,7 +42,14 @@ public final class ExpressionCode {
     this.arithmetic = new ArithmeticCode(source, casts);
     this.json = new JsonCode(source, casts, calls);
     this.columns = columns;
-    this.repeated = new RepeatedCalls(source, it -> source.at(Place.of(it), () -> call(it)));
+    this.repeated = new RepeatedCalls(source, it -> source.at(placeOf(it), () -> call(it)));
+  }
+
+  /** A cast that the script does not spell out, as to an output's column, is at its operand. */
+  private static Place placeOf(RexCall call) {
+    return call.isA(SqlKind.CAST)
+        ? Place.of(call).orElse(Place.of(call.getOperands().getFirst()))
+        : Place.of(call);
   }
 
   public CastCode casts() {
@@ -348,7 +355,7 @@ public final class ExpressionCode {
             collection,
             ImplicitCasts.changeNothing(index.type(), parts.getFirst())
                 ? index
-                : casts.cast(index, array ? SqlTypes.of(SqlTypeName.BIGINT) : parts.getFirst())),
+                : casts.sought(index, array ? SqlTypes.of(SqlTypeName.BIGINT) : parts.getFirst())),
         it ->
             JavaValue.nullable(
                 (array ? "NestedValues.item(%s, %s)" : "NestedValues.get(%s, %s)")

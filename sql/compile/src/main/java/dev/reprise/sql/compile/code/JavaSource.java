@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.Hashing;
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
@@ -48,6 +49,39 @@ public final class JavaSource {
 
   /** For the code of a ROW value, what gives one of its fields without making the row. */
   final Map<String, IntFunction<JavaValue>> shortcuts = new HashMap<>();
+
+  private final int planVersion;
+
+  public JavaSource(int planVersion) {
+    this.planVersion = planVersion;
+  }
+
+  /** Whether the script's plan version has a rule. */
+  public boolean follows(PlanRule rule) {
+    return rule.isIn(planVersion);
+  }
+
+  /** The code of the {@code Overflow} for a value of this type at the place that is translated. */
+  public String overflow(RelDataType type) {
+    return follows(PlanRule.OVERFLOW_STOPS)
+        ? "new Overflow(" + quote(target(type)) + ")"
+        : "Overflow.SILENT";
+  }
+
+  /** A type and the place that is being translated, in words for a message. */
+  public String target(RelDataType type) {
+    return SqlTypes.text(SqlTypes.nullable(type)) + (place.line() > 0 ? " at " + place : "");
+  }
+
+  /** How many bits the Java type has that holds a whole number, a time or an interval. */
+  public int bits(RelDataType type) {
+    return switch (boxedType(type)) {
+      case "Byte" -> Byte.SIZE;
+      case "Short" -> Short.SIZE;
+      case "Integer" -> Integer.SIZE;
+      default -> Long.SIZE;
+    };
+  }
 
   /** A Java literal with exactly this text. */
   public static String quote(String text) {

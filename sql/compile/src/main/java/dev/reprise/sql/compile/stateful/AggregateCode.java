@@ -14,12 +14,32 @@ import java.util.function.Supplier;
  *
  * @param code makes an instance
  * @param results each call's result, from the totals in the variable {@code a}
+ * @param settlings what must hold whenever no update is in flight
  */
 record AggregateCode(
-    String code, RowClass type, List<JavaValue> results, boolean merges, boolean hasMaps) {
+    String code,
+    RowClass type,
+    List<JavaValue> results,
+    boolean merges,
+    boolean hasMaps,
+    List<TotalsCode.Settling> settlings) {
   /** {@code retracts} says whether rows may be taken out of the totals again. */
   static AggregateCode of(
       Translation t, RowFlow input, List<PlanStep.Call> calls, boolean retracts) {
+    return of(t, input, calls, retracts, false);
+  }
+
+  /** For GROUP BY, which makes a result after each row. */
+  static AggregateCode ofEachChange(Translation t, RowFlow input, List<PlanStep.Call> calls) {
+    return of(t, input, calls, input.updates(), true);
+  }
+
+  private static AggregateCode of(
+      Translation t,
+      RowFlow input,
+      List<PlanStep.Call> calls,
+      boolean retracts,
+      boolean givesEachChange) {
     TotalsCode totals = new TotalsCode(t.source());
     List<String> conditions = CountedRows.conditions(t, totals, input.row(), calls, retracts);
     List<Supplier<JavaValue>> results = new ArrayList<>();
@@ -27,16 +47,19 @@ record AggregateCode(
       PlanStep.Call call = calls.get(i);
       List<JavaValue> arguments =
           call.arguments().stream().map(t.expressions(input.row().values("r"))::value).toList();
-      results.add(
-          new AggregateFunctions(t, totals, call, i + 1, arguments, conditions.get(i), retracts)
-              .add());
+      var function =
+          new AggregateFunctions(
+              t, totals, call, i + 1, arguments, conditions.get(i), retracts, givesEachChange);
+      Supplier<JavaValue> result = t.source().at(call.place(), function::add);
+      results.add(() -> t.source().at(call.place(), result));
     }
     return new AggregateCode(
         totals.declare(input.row()),
         totals.type(),
         results.stream().map(Supplier::get).toList(),
         totals.merges(),
-        totals.hasMaps());
+        totals.hasMaps(),
+        totals.settlings());
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
  *
  * @param number the call's position, which names its state
  * @param counts the Java condition under which a row counts
+ * @param givesEachChange whether a result is made after each row, and so amid an update too
  */
 record AggregateFunctions(
     Translation t,
@@ -32,14 +33,13 @@ record AggregateFunctions(
     int number,
     List<JavaValue> arguments,
     String counts,
-    boolean retracts) {
+    boolean retracts,
+    boolean givesEachChange) {
   /** Adds the call to the totals. Returns what makes its result, once their record is known. */
   Supplier<JavaValue> add() {
     if (call.operator() instanceof UserAggregate own) {
-      return call.place()
-          .blame(() ->
-              new UserAggregateCode(t, own, arguments)
-                  .addTo(totals, "own_" + number, counts, retracts));
+      return new UserAggregateCode(t, own, arguments)
+          .addTo(totals, "own_" + number, counts, retracts);
     }
     return switch (call.function()) {
       case "COUNT", "ROW_NUMBER" -> {
@@ -78,56 +78,33 @@ record AggregateFunctions(
 
   private Supplier<JavaValue> sum() {
     needs(SqlTypeUtil.isNumeric(type()));
-    boolean decimal = SqlTypeUtil.isDecimal(type());
     boolean average = call.function().equals("AVG");
-    RelDataType sumType =
-        SqlTypeUtil.isIntType(type())
-            ? SqlTypes.of(SqlTypeName.BIGINT)
-            : average && !decimal ? SqlTypes.of(SqlTypeName.DOUBLE) : type();
     Slot count = count();
-    Slot sum =
-        totals.slot(
-            "sum_" + number,
-            sumType,
-            decimal ? "BigDecimal.ZERO" : "0",
-            decimal ? "%s.add(%s)" : "%s + %s");
-    if (retracts && SqlTypeUtil.isApproximateNumeric(type())) {
-      totals.when(
-          counts,
-          "%s = (%s) %s.rounded()".formatted(sum, t.source().type(sumType), exactly(sum, "add")));
+    Supplier<JavaValue> value;
+    if (SqlTypeUtil.isApproximateNumeric(type())) {
+      value = roundedSum(count, average);
     } else {
-      totals.when(
-          counts,
-          (decimal
-                  ? "%s = w > 0 ? %1$s.add(%s) : %1$s.subtract(%2$s)"
-                  : "%s += w > 0 ? %s : -1L * %2$s")
-              .formatted(sum, value()));
+      var sum = new SumCode(t.source(), totals, number, value(), counts, call.result().type());
+      value = average ? sum.average(count) : sum.sum(retracts && givesEachChange);
     }
-    RelDataType result = call.result().type();
     return () -> {
-      JavaValue value;
-      if (!decimal) {
-        value =
-            t.casts()
-                .cast(
-                    average
-                        ? JavaValue.notNull(
-                            "(%s / %s)".formatted(stored(sum), stored(count)), sumType)
-                        : stored(sum),
-                    result);
-      } else {
-        String exact =
-            average
-                ? "divide(%s, BigDecimal.valueOf(%s)".formatted(stored(sum), stored(count))
-                : "fit(" + stored(sum);
-        value =
-            JavaValue.nullable(
-                "DecimalMath.%s, %d, %d)"
-                    .formatted(exact, result.getPrecision(), result.getScale()),
-                result);
-      }
-      return call.function().equals("$SUM0") ? value : nullIf(stored(count) + " == 0", value);
+      JavaValue result = t.casts().cast(value.get(), call.result().type());
+      return call.function().equals("$SUM0") ? result : nullIf(stored(count) + " == 0", result);
     };
+  }
+
+  private Supplier<JavaValue> roundedSum(Slot count, boolean average) {
+    RelDataType sumType = average ? SqlTypes.of(SqlTypeName.DOUBLE) : type();
+    Slot sum = totals.slot("sum_" + number, sumType, "0", "%s + %s");
+    totals.when(
+        counts,
+        retracts
+            ? "%s = (%s) %s.rounded()".formatted(sum, t.source().type(sumType), exactly(sum, "add"))
+            : "%s += w > 0 ? %s : -1L * %2$s".formatted(sum, value()));
+    return () ->
+        average
+            ? JavaValue.notNull("(%s / %s)".formatted(stored(sum), stored(count)), sumType)
+            : stored(sum);
   }
 
   private Supplier<JavaValue> extreme() {

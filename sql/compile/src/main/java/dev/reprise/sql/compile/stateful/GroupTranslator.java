@@ -1,5 +1,8 @@
 package dev.reprise.sql.compile.stateful;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
@@ -7,6 +10,7 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.runtime.operators.Accumulators;
 import java.util.List;
 
 /** Translates GROUP BY. One whose keys include a window's bounds gives each result only once. */
@@ -19,7 +23,7 @@ final class GroupTranslator {
     if (window != null) {
       return inWindows(t, window, step.keys(), step.calls(), step.fields());
     }
-    AggregateCode totals = AggregateCode.of(t, input, step.calls(), input.updates());
+    AggregateCode totals = AggregateCode.ofEachChange(t, input, step.calls());
     boolean updates = input.updates() || !step.calls().isEmpty();
     List<JavaValue> keys =
         step.keys().stream()
@@ -40,22 +44,35 @@ final class GroupTranslator {
     ResultRow result =
         ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, results), updates);
     String name = t.operator("group", state(totals, "group") + t.lifetime());
-    if (single) {
-      t.settleAtBarriers(name, "Accumulators.SEVERAL_ROWS");
-    }
+    List<TotalsCode.Settling> settlings =
+        single
+            ? List.of(
+                new TotalsCode.Settling(
+                    () -> totals.type().get("a", 0) + " == 1", Accumulators.SEVERAL_ROWS))
+            : totals.settlings();
     return t.flow(
             result.type(),
-            "GroupAggregate.%s(%s, %s, %s, %s, %s, %s, (r, a, kind) -> %s)"
+            "GroupAggregate.%s(%s, %s, %s, %s, %s, %s, (r, a, kind) -> %s%s)"
                 .formatted(
-                    single ? "ofOneRow" : "of",
+                    settlings.isEmpty() ? "of" : "settling",
                     RowKey.keyBy(input, step.keys()),
                     DistinctRepeats.keyed(t, step.input(), input, step.keys()),
                     name,
                     t.ttl(),
                     totals,
                     result.token(),
-                    result.ofKind(upserts)))
+                    result.ofKind(upserts),
+                    settlings.isEmpty() ? "" : settle(t, name, settlings)))
         .asUpserts(upserts && updates);
+  }
+
+  /** Has barriers check the operator. Returns the last arguments of {@code settling}. */
+  private static String settle(Translation t, String operator, List<TotalsCode.Settling> all) {
+    String failure =
+        JavaSource.quote(all.stream().map(TotalsCode.Settling::failure).collect(joining(". Or ")));
+    t.settleAtBarriers(operator, failure);
+    return ", a -> %s, %s"
+        .formatted(all.stream().map(it -> it.holds().get()).collect(joining(" && ")), failure);
   }
 
   static RowFlow inWindows(

@@ -47,7 +47,7 @@ final class LookupTranslator {
         JavaValue value = sides.expressions().value(equality.left());
         question.put(
             column,
-            t.source().boxed(t.casts().cast(value, calc.input().fields().get(column).type())));
+            t.source().boxed(t.casts().sought(value, calc.input().fields().get(column).type())));
       }
     }
     if (question.isEmpty()) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,19 @@ final class TotalsCode {
   private final List<String> fields = new ArrayList<>();
   private final StringBuilder statements = new StringBuilder();
 
-  /** One component of the totals. {@code merge} is a format for the sum of two, if there is one. */
+  private final List<Settling> settlings = new ArrayList<>();
+
+  /**
+   * What may be false only amid an update.
+   *
+   * @param holds a Java condition on the totals in {@code a}
+   */
+  record Settling(Supplier<String> holds, String failure) {}
+
+  /**
+   * One component of the totals. {@code merge} is a format for the sum of two, if there is one. Its
+   * third and fourth arguments are the two values of the slot before.
+   */
   record Slot(int index, Field field, String empty, @Nullable String merge) {
     /** The variable that the statements change. */
     @Override
@@ -78,6 +91,10 @@ final class TotalsCode {
 
   void when(String condition, String code) {
     statement(condition.equals("true") ? code : "if (" + condition + ") " + code);
+  }
+
+  List<Settling> settlings() {
+    return settlings;
   }
 
   boolean hasMaps() {
@@ -144,6 +161,12 @@ final class TotalsCode {
                     .toList());
   }
 
+  private String merged(Slot slot) {
+    Slot before = slots.get(Math.max(slot.index - 1, 0));
+    return Objects.requireNonNull(slot.merge)
+        .formatted(get("a", slot), get("b", slot), get("a", before), get("b", before));
+  }
+
   /** Writes the class, and returns the code that makes an instance. */
   String declare(RowClass row) {
     RowClass totals = type();
@@ -151,10 +174,7 @@ final class TotalsCode {
         !merges()
             ? ""
             : "public %s merge(%1$s a, %1$s b) { return %s; }"
-                .formatted(
-                    totals.name(),
-                    create(it ->
-                        Objects.requireNonNull(it.merge).formatted(get("a", it), get("b", it))));
+                .formatted(totals.name(), create(this::merged));
     String variables =
         slots.stream()
             .map(it -> "%s %s = %s;".formatted(source.type(it.field.type()), it, get("a", it)))

@@ -106,7 +106,7 @@ final class UserAggregateCode {
                   .formatted(totals, source.boxedType(object), all.get("a", slot), instance),
               object);
       return SqlTypeUtil.isDecimal(object)
-          ? CastCode.fitted(value, object)
+          ? CastCode.fitted(source, value, object)
           : JavaTimes.convert(source, NestedCode.copied(source, value), fit.result());
     };
   }

@@ -91,7 +91,7 @@ final class AvroTableFormat implements TableFormat {
     JavaValue value = new RowTableFormat(source).decode(wire, scalar);
     // The writer's unit may be finer than the column's.
     return SqlTypes.isTimestamp(scalar)
-        ? source.strict(value, it -> CastCode.limit(it, scalar))
+        ? source.strict(value, it -> CastCode.limit(source, it, scalar))
         : value;
   }
 

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.types.SqlTypes;
@@ -71,7 +70,7 @@ record DebeziumSpellings(String decimalMode, String timeMode) {
     if (!SqlTypeUtil.isDecimal(scalar)) {
       return texts.read(wire, it -> time(it, scalar));
     }
-    return CastCode.fitted(
+    return texts.fitted(
         texts
             .translation()
             .source()

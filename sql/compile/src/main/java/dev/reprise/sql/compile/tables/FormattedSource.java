@@ -257,7 +257,12 @@ final class FormattedSource implements RecordSource {
             TextValues.fromPath(
                 JavaValue.nullable(text, TextValues.STRING), column.type(), translation));
       } else if (row != null && layout.value().contains(column)) {
-        values.add(rows.read(row, column, NeededFields.by(List.of(scan))));
+        values.add(
+            translation
+                .source()
+                .at(
+                    stored.name().place(),
+                    () -> rows.read(row, column, NeededFields.by(List.of(scan)))));
       } else if (keys != null && layout.key().contains(column)) {
         values.add(
             JavaValue.nullable(

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -76,7 +75,7 @@ final class JsonTableFormat implements TableFormat {
     if (spellings.cover(scalar)) {
       return spellings.decode(wire, scalar, texts);
     } else if (SqlTypeUtil.isDecimal(scalar)) {
-      return CastCode.fitted(wire, scalar);
+      return texts.fitted(wire, scalar);
     }
     return isText(scalar) ? texts.read(wire, scalar) : wire;
   }

@@ -37,7 +37,9 @@ record ParquetReading(RowTableFormat rows, Translation translation) implements T
         text -> {
           var local = JavaValue.notNull("WireTimes.withoutZ(" + text + ")", TextValues.STRING);
           return CastCode.limit(
-              JavaValue.notNull(texts.read(local, TIMESTAMP).code(), scalar), scalar);
+              rows.source(),
+              JavaValue.notNull(texts.read(local, TIMESTAMP).code(), scalar),
+              scalar);
         });
   }
 

@@ -22,7 +22,7 @@ record RowTableFormat(JavaSource source) implements TableFormat {
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
     return SqlTypeUtil.isDecimal(scalar)
-        ? CastCode.fitted(wire, scalar)
+        ? CastCode.fitted(source, wire, scalar)
         : JavaTimes.convert(source, wire, scalar);
   }
 

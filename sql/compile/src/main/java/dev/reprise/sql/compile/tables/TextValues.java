@@ -35,9 +35,16 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
         : new JavaValue("OtherForms.%s(%s, %s)".formatted(method, value, text), value.type());
   }
 
+  /** A decimal with too many digits for its column is a parse error. */
+  JavaValue fitted(JavaValue decimal, RelDataType type) {
+    return ignoresErrors
+        ? CastCode.fitted("Overflow.SILENT", decimal, type)
+        : CastCode.fitted(translation.source(), decimal, type);
+  }
+
   private JavaValue parse(JavaValue text, RelDataType type) {
     if (SqlTypeUtil.isDecimal(type)) {
-      return CastCode.fitted(JavaValue.notNull("new BigDecimal(" + text + ".trim())", type), type);
+      return fitted(JavaValue.notNull("new BigDecimal(" + text + ".trim())", type), type);
     }
     String template =
         switch (type.getSqlTypeName()) {

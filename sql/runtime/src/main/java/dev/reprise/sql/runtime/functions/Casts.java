@@ -6,7 +6,6 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** Casts of numbers, booleans, text and bytes. Bad text throws, which TRY_CAST turns into NULL. */
 public final class Casts {
@@ -65,12 +64,9 @@ public final class Casts {
   }
 
   @SqlFunction("CAST(STRING) DECIMAL")
-  public static @Nullable BigDecimal toDecimal(String text) {
+  public static BigDecimal toDecimal(String text) {
     try {
-      BigDecimal value = new BigDecimal(text.trim());
-      // Rescaling a number such as 1e999999999 would take all of the heap.
-      long digits = (long) value.precision() - value.scale();
-      return value.signum() == 0 || digits < -38 ? BigDecimal.ZERO : digits > 38 ? null : value;
+      return new BigDecimal(text.trim());
     } catch (NumberFormatException e) {
       throw cannotCast(text, "DECIMAL");
     }

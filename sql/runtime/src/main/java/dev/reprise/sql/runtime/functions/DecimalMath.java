@@ -5,16 +5,14 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
-/** Arithmetic on DECIMAL. Results are rounded half up, and one with too many digits is NULL. */
+/** Arithmetic on DECIMAL, which rounds half up. */
 public final class DecimalMath {
   private static final MathContext QUOTIENT = new MathContext(38, RoundingMode.HALF_UP);
 
   private DecimalMath() {}
 
-  public static @Nullable BigDecimal fit(@Nullable BigDecimal value, int precision, int scale) {
-    if (value == null) {
-      return null;
-    }
+  /** The value at this scale, or null if it then has too many digits. */
+  public static @Nullable BigDecimal fit(BigDecimal value, int precision, int scale) {
     // Rescaling a number such as 1e99999999 from an input would take minutes.
     long digits = value.signum() == 0 ? Long.MIN_VALUE : (long) value.precision() - value.scale();
     if (digits > precision) {
@@ -25,25 +23,8 @@ public final class DecimalMath {
     return scaled.precision() > precision ? null : scaled;
   }
 
-  public static @Nullable BigDecimal add(BigDecimal a, BigDecimal b, int precision, int scale) {
-    return fit(a.add(b), precision, scale);
-  }
-
-  public static @Nullable BigDecimal subtract(
-      BigDecimal a, BigDecimal b, int precision, int scale) {
-    return fit(a.subtract(b), precision, scale);
-  }
-
-  public static @Nullable BigDecimal multiply(
-      BigDecimal a, BigDecimal b, int precision, int scale) {
-    return fit(a.multiply(b), precision, scale);
-  }
-
-  public static @Nullable BigDecimal divide(BigDecimal a, BigDecimal b, int precision, int scale) {
-    return fit(a.divide(b, QUOTIENT), precision, scale);
-  }
-
-  public static @Nullable BigDecimal mod(BigDecimal a, BigDecimal b, int precision, int scale) {
-    return fit(a.remainder(b), precision, scale);
+  /** The quotient to 38 digits, which has yet to be fitted to its type. */
+  public static BigDecimal divide(BigDecimal a, BigDecimal b) {
+    return a.divide(b, QUOTIENT);
   }
 }

@@ -11,8 +11,8 @@ public final class MathFunctions {
   private MathFunctions() {}
 
   @SqlFunction("ABS(BIGINT) BIGINT")
-  public static long abs(long x) {
-    return Math.abs(x);
+  public static long abs(long x, Overflow overflow) {
+    return x < 0 ? overflow.subtract(0, x) : x;
   }
 
   @SqlFunction("ABS(DECIMAL) DECIMAL")
@@ -79,8 +79,8 @@ public final class MathFunctions {
   }
 
   @SqlFunction("ROUND(BIGINT, INT) BIGINT")
-  public static long round(long x, int places) {
-    return round(BigDecimal.valueOf(x), places).longValue();
+  public static long round(long x, int places, Overflow overflow) {
+    return overflow.within(round(BigDecimal.valueOf(x), places), Long.SIZE).longValue();
   }
 
   @SqlFunction("ROUND(DECIMAL, INT) DECIMAL")

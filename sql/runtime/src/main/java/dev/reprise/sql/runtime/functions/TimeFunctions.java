@@ -37,7 +37,7 @@ public final class TimeFunctions {
 
   @SqlFunction("CAST(DATE) TIMESTAMP")
   public static long fromDate(int date) {
-    return date * Micros.DAY;
+    return Math.multiplyExact(Micros.DAY, date);
   }
 
   @SqlFunction("CAST(DATE) TIMESTAMP_LTZ")
@@ -72,7 +72,9 @@ public final class TimeFunctions {
 
   @SqlFunction("TO_TIMESTAMP_LTZ(DECIMAL, INT) TIMESTAMP_LTZ")
   public static @Nullable Long fromEpoch(BigDecimal ticks, int precision) {
-    return fromEpoch(ticks.longValue(), precision);
+    return ticks.toBigInteger().bitLength() < Long.SIZE
+        ? fromEpoch(ticks.longValue(), precision)
+        : null;
   }
 
   @SqlFunction("TO_TIMESTAMP_LTZ(DOUBLE, INT) TIMESTAMP_LTZ")

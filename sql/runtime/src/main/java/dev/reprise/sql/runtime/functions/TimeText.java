@@ -106,7 +106,7 @@ public final class TimeText {
   @SqlFunction("TO_DATE(STRING, STRING) DATE")
   public static @Nullable Integer toDate(String text, String pattern) {
     Long millis = parseMillis(text, pattern, TimeZone.getTimeZone(ZoneOffset.UTC));
-    return millis == null ? null : TimeFunctions.toDate(millis * Micros.MILLI);
+    return millis == null ? null : TimeFunctions.toDate(Math.multiplyExact(millis, Micros.MILLI));
   }
 
   @SqlFunction("TO_TIMESTAMP(STRING) TIMESTAMP")
@@ -147,13 +147,14 @@ public final class TimeText {
   }
 
   @SqlFunction("FROM_UNIXTIME(BIGINT) STRING")
-  public static String fromUnixTime(long seconds, ZoneRules zone) {
-    return fromUnixTime(seconds, SECONDS, zone, TimeZone.getTimeZone(ZoneOffset.UTC));
+  public static String fromUnixTime(long seconds, ZoneRules zone, Overflow overflow) {
+    return fromUnixTime(seconds, SECONDS, zone, TimeZone.getTimeZone(ZoneOffset.UTC), overflow);
   }
 
   @SqlFunction("FROM_UNIXTIME(BIGINT, STRING) STRING")
-  public static String fromUnixTime(long seconds, String pattern, ZoneRules zone, TimeZone named) {
-    long millis = seconds * 1000;
+  public static String fromUnixTime(
+      long seconds, String pattern, ZoneRules zone, TimeZone named, Overflow overflow) {
+    long millis = overflow.multiply(seconds, 1000);
     TimeZone stored = TimeZone.getTimeZone(zone.getOffset(Instant.ofEpochMilli(millis)));
     // The JDK's zone has the names, but the stored rules decide the time.
     return lenient(pattern, named.getOffset(millis) == stored.getRawOffset() ? named : stored)

@@ -157,13 +157,9 @@ public final class Accumulators {
   /** The value of a scalar subquery that has rows. */
   public static <V> @Nullable V single(List<@Nullable V> values) {
     if (values.size() > 1) {
-      throw severalRows();
+      throw new IllegalArgumentException(SEVERAL_ROWS);
     }
     return values.getFirst();
-  }
-
-  static IllegalArgumentException severalRows() {
-    return new IllegalArgumentException(SEVERAL_ROWS);
   }
 
   /** Returns whether the value is then absent. */

@@ -8,6 +8,7 @@ import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.RowKind;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** GROUP BY with no window: each key's result is replaced whenever it changes. */
@@ -52,18 +53,20 @@ public final class GroupAggregate {
   }
 
   /**
-   * The same for a subquery that is used as a value. Its new row may come before the old one is
-   * retracted, so it fails only if it still has several at a barrier, or at the end of input. It
-   * must be among {@link Scripted#settledAtBarriers}.
+   * The same for totals that may be unfit amid an update, as a subquery's value is whose new row
+   * comes before the old one's retraction. It fails only if they are still so at a barrier, or at
+   * the end of input. It must be among {@link Scripted#settledAtBarriers}.
    */
-  public static <K, T, A, O> Flow<O> ofOneRow(
+  public static <K, T, A, O> Flow<O> settling(
       KeyedFlow<K, T> rows,
       @Nullable KeyedFlow<K, T> repeats,
       String name,
       StateTtl ttl,
       Aggregator<T, A> aggregator,
       Class<O> resultType,
-      Result<T, A, O> result) {
+      Result<T, A, O> result,
+      Predicate<A> isFit,
+      String failure) {
     KeyedFlow.OnRecord<T, A, O> update = updating(ttl, aggregator, resultType, result);
     return ttl.process(
         rows,
@@ -75,17 +78,17 @@ public final class GroupAggregate {
         (row, state, out) -> {
           update.handle(row, state, out);
           A totals = state.get();
-          if (totals == null || aggregator.rows(totals) == 1) {
+          if (totals == null || isFit.test(totals)) {
             state.cancelWake();
           } else if (BARRIERS_CHECK) {
             state.wakeAt(Scripted.UNSETTLED);
           } else {
-            throw Accumulators.severalRows();
+            throw new IllegalArgumentException(failure);
           }
         },
         (row, state, out) -> renew(ttl, result, row, state, out),
         (_, _, _) -> {
-          throw Accumulators.severalRows();
+          throw new IllegalArgumentException(failure);
         });
   }
 
