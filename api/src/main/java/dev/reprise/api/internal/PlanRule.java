@@ -14,7 +14,12 @@ public enum PlanRule {
   TIMES_ORDER_FILES(2, "a change's time counts for more than the name of its file"),
 
   /** Arithmetic, sums and casts whose result does not fit its type. */
-  OVERFLOW_STOPS(2, "an overflow stops the script, where it used to wrap or give NULL");
+  OVERFLOW_STOPS(2, "an overflow stops the script, where it used to wrap or give NULL"),
+  /** A user's aggregate with no GROUP BY, in a subquery or a join. */
+  OWN_EMPTY_TOTALS(
+      2,
+      "an aggregate of your own gives its value for no rows in an empty subquery, where it used to"
+          + " give NULL");
 
   /** The plan version of every script that release 0.6.0 or earlier compiled. */
   public static final int FIRST = 1;

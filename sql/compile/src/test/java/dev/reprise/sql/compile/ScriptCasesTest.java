@@ -51,7 +51,10 @@ class ScriptCasesTest {
     return answered.toString();
   }
 
-  /** A comment such as "-- in: TEXT" gives a line to the table called t, and "-- plan version 1" compiles the case by that. */
+  /**
+   * A comment such as "-- in: TEXT" gives a line to the table called t, and "-- plan version 1"
+   * compiles the case by that.
+   */
   private static Stream<String> answer(String script) throws IOException {
     int version = script.contains("-- plan version 1") ? PlanRule.FIRST : PlanRule.CURRENT;
     try (var test = TestPipeline.of(SqlScript.of(script, version))) {

@@ -184,7 +184,7 @@ public final class SqlSession {
     if (!table.columns().isEmpty()) {
       throw SqlRefused.unsupported(place, "CREATE TABLE AS with a list of columns");
     }
-    PlanStep rows = planner.plan(query, table.name());
+    PlanStep rows = planner.plan(query, table.name(), planVersion);
     List<Statement.ColumnClause> columns =
         rows.fields().stream()
             .<Statement.ColumnClause>map(it ->
@@ -216,7 +216,7 @@ public final class SqlSession {
         insert.place(),
         target,
         insert.columns(),
-        planner.plan(insert.query(), target.name()),
+        planner.plan(insert.query(), target.name(), planVersion),
         settings());
   }
 

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.primitives.Primitives;
 import dev.reprise.sql.plan.functions.FunctionCatalog;
 import dev.reprise.sql.plan.functions.Overload;
+import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.functions.UserFunction;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.syntax.Place;
@@ -143,9 +144,26 @@ public record CallCode(JavaSource source, CastCode casts) {
             values ->
                 source.method(
                     values, SqlTypes.nullable(JavaTimes.typeFor(fit.result())), statements));
-    return SqlTypeUtil.isDecimal(fit.result())
-        ? CastCode.fitted(source, result, fit.result())
-        : JavaTimes.convert(source, NestedCode.copied(source, result), fit.result());
+    return returned(source, result, fit.result());
+  }
+
+  /** The value of an empty accumulator. It is NULL if there is none, as an average has none. */
+  JavaValue ofNoRows(UserAggregate function, RelDataType type) {
+    return returned(
+        source,
+        source.method(
+            List.of(),
+            SqlTypes.nullable(JavaTimes.typeFor(type)),
+            "try { return %s.getValue(%1$s.createAccumulator()); } catch (Exception e) { return null; }"
+                .formatted(source.instanceOf(function.type))),
+        type);
+  }
+
+  /** Makes a value of SQL from what a user's method has returned. */
+  public static JavaValue returned(JavaSource source, JavaValue result, RelDataType type) {
+    return SqlTypeUtil.isDecimal(type)
+        ? CastCode.fitted(source, result, type)
+        : JavaTimes.convert(source, NestedCode.copied(source, result), type);
   }
 
   /** An argument in its parameter's own form, boxed or not, so that Java chooses that overload. */

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.code;
 
+import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.TotalOrder;
 import dev.reprise.sql.plan.functions.UserFunction;
@@ -172,6 +173,8 @@ public final class ExpressionCode {
   private JavaValue eager(RexCall call, List<JavaValue> values, RelDataType type) {
     if (call.getOperator() instanceof UserFunction function) {
       return calls.user(function, values);
+    } else if (call.getOperator() instanceof EmptyAccumulatorValue empty) {
+      return calls.ofNoRows(empty.aggregate, type);
     } else if (call.getOperator() instanceof TotalOrder order) {
       return inTotalOrder(order.getName(), values);
     }

@@ -1,7 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
 import dev.reprise.sql.compile.code.CallCode;
-import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaTimes;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -20,7 +19,6 @@ import java.util.StringJoiner;
 import java.util.function.Supplier;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
-import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Writes the calls of one of a user's aggregate functions. */
 final class UserAggregateCode {
@@ -105,9 +103,7 @@ final class UserAggregateCode {
               "%s.<%s>read(%s, %s::getValue)"
                   .formatted(totals, source.boxedType(object), all.get("a", slot), instance),
               object);
-      return SqlTypeUtil.isDecimal(object)
-          ? CastCode.fitted(source, value, object)
-          : JavaTimes.convert(source, NestedCode.copied(source, value), fit.result());
+      return CallCode.returned(source, value, fit.result());
     };
   }
 }

@@ -2,6 +2,7 @@ package dev.reprise.sql.plan.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.FunctionCatalog;
 import dev.reprise.sql.plan.steps.Field;
@@ -117,10 +118,11 @@ public final class QueryPlanner {
   }
 
   /** {@code owner} is what the query fills, which its operators are named for. */
-  public PlanStep plan(SqlNode query, String owner) {
+  public PlanStep plan(SqlNode query, String owner, int planVersion) {
     var origin = new StepOrigin(Place.of(query), owner);
     RelNode converted = convert(query, owner);
-    return refusing(origin.place(), () -> Lowering.of(new Rewrites(origin).of(converted), origin));
+    var rewrites = new Rewrites(origin, planVersion);
+    return refusing(origin.place(), () -> Lowering.of(rewrites.of(converted), origin));
   }
 
   /** Plans one expression over these columns. */
@@ -146,7 +148,7 @@ public final class QueryPlanner {
               null,
               null,
               null);
-      return switch (plan(select, "")) {
+      return switch (plan(select, "", PlanRule.CURRENT)) {
         case PlanStep.Calc calc when calc.input().equals(rows) -> calc.values().getFirst();
         case PlanStep.Values _ -> Rex.columns(columns).getFirst();
         default ->

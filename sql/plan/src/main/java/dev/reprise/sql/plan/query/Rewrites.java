@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.query;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Pruner;
 import dev.reprise.sql.plan.steps.Repeatable;
@@ -24,7 +25,7 @@ import org.apache.calcite.sql2rel.RelDecorrelator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the plan of a query as it was written into one that has a step for each node. */
-record Rewrites(StepOrigin origin) {
+record Rewrites(StepOrigin origin, int planVersion) {
   private static final HepProgram SUBQUERIES =
       HepProgram.builder()
           .addRuleCollection(
@@ -76,11 +77,13 @@ record Rewrites(StepOrigin origin) {
     return rewrite(sharedByGroupings(withoutSubqueries(plan)), REWRITES);
   }
 
-  private RelNode withoutSubqueries(RelNode plan) {
+  private RelNode withoutSubqueries(RelNode written) {
+    RelNode plan =
+        PlanRule.OWN_EMPTY_TOTALS.isIn(planVersion) ? OwnTotals.counted(written) : written;
     if (Rels.all(plan).noneMatch(Rels::hasSubquery)) {
       return plan;
     }
-    RelNode joined = PlainSubqueries.areAllIn(plan) ? byCalcitesRules(plan) : null;
+    RelNode joined = PlainSubqueries.areAllIn(written) ? byCalcitesRules(plan) : null;
     return joined != null ? joined : SubqueryJoins.of(plan, origin);
   }
 
