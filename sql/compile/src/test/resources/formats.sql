@@ -189,12 +189,25 @@ SELECT * FROM t;
 -- in: ""
 --> [null]
 
--- A known issue, which Flink shares. Once it is mended, this gives [1].
+-- Flink keeps the digits that the column lacks, and so gives [2].
 CREATE TABLE t (ts TIMESTAMP(3)) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
 SELECT COUNT(DISTINCT ts) FROM t;
 -- in: 2027-01-01 00:00:00.1234
 -- in: 2027-01-01 00:00:00.1235
+--> [1]
+
+CREATE TABLE t (ts TIMESTAMP(3)) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+SELECT COUNT(DISTINCT ts) FROM t;
+-- plan version 1
+-- in: 2027-01-01 00:00:00.1234
+-- in: 2027-01-01 00:00:00.1235
 --> [2]
+
+CREATE TABLE t (ts TIMESTAMP(3) PRIMARY KEY NOT ENFORCED) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- in: 2027-01-01 00:00:00.123000
+-- in: 2027-01-01 00:00:00.1235
+--> fails: t.ts has more digits of a second than its type, and is in the primary key; declare it with more
 
 CREATE TABLE t (a INT, p DECIMAL(5, 2), d DATE, ts TIMESTAMP(0)) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
 SELECT * FROM t;

@@ -19,7 +19,10 @@ public enum PlanRule {
   OWN_EMPTY_TOTALS(
       2,
       "an aggregate of your own gives its value for no rows in an empty subquery, where it used to"
-          + " give NULL");
+          + " give NULL"),
+  /** Times in every format, and in the questions and answers of lookups. */
+  TIMES_ARE_CUT(
+      2, "a time is cut to its column's digits as it is read, where it used to keep more");
 
   /** The plan version of every script that release 0.6.0 or earlier compiled. */
   public static final int FIRST = 1;

@@ -1,5 +1,6 @@
 package dev.reprise.plugins.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -9,12 +10,15 @@ import dev.reprise.api.connect.RowSchema;
 import dev.reprise.plugins.postgres.PostgresTable.Column;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -33,11 +37,12 @@ final class PostgresFinder implements RowFinder {
 
   PostgresFinder(Address address, RowSchema question, RowSchema answer) throws IOException {
     this.question = question;
-    url = new TableUrl(address, "connections");
+    url = new TableUrl(address, "connections", "digits");
     String connections = requireNonNullElse(url.option("connections"), "8");
     if (!connections.matches("[1-9]\\d{0,3}")) {
       throw new IllegalArgumentException("connections takes a number from 1 to 9999");
     }
+    Map<String, Integer> digits = digits(url.option("digits"));
     pool = ConnectionPool.join(url, Integer.parseInt(connections));
     try {
       PostgresTable table = ask(connection -> PostgresTable.read(connection, url.table));
@@ -52,12 +57,40 @@ final class PostgresFinder implements RowFinder {
                               + Sql.quote(it.name()))
                       .collect(joining(", ")),
                   table.quoted(),
-                  matched.stream().map(it -> it.quoted() + " = ?").collect(joining(" AND ")));
-      IntStream.range(0, matched.size()).forEach(parameters::add);
+                  IntStream.range(0, matched.size())
+                      .mapToObj(i -> matches(i, digits.get(question.columns().get(i).name())))
+                      .collect(joining(" AND ")));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  /** Reads {@code digits=COLUMN:3,...}: how many digits of a second count in those columns. */
+  private static Map<String, Integer> digits(@Nullable String option) {
+    Map<String, Integer> digits = new HashMap<>();
+    for (String entry : option == null ? new String[0] : option.split(",", -1)) {
+      if (!entry.matches(".+:[0-6]")) {
+        throw new IllegalArgumentException("digits takes columns with their digits, such as at:3");
+      }
+      int colon = entry.length() - 2;
+      digits.put(
+          URLDecoder.decode(entry.substring(0, colon), UTF_8),
+          Integer.valueOf(entry.substring(colon + 1)));
+    }
+    return digits;
+  }
+
+  /** The condition on one of the question's columns. A range of times can still use an index. */
+  private String matches(int index, @Nullable Integer digits) {
+    Column column = matched.get(index);
+    parameters.add(index);
+    if (digits == null || !column.typeName().matches("time|timestamp|timestamptz")) {
+      return column.quoted() + " = ?";
+    }
+    parameters.add(index);
+    return "%s BETWEEN ? AND ?::%s + interval '%d microseconds'"
+        .formatted(column.quoted(), column.typeName(), (long) Math.pow(10, 6 - digits) - 1);
   }
 
   /**

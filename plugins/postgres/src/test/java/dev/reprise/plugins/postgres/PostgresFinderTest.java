@@ -11,6 +11,8 @@ import dev.reprise.fixtures.PostgresServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
@@ -50,6 +52,36 @@ class PostgresFinderTest {
         new Address(
             "127.0.0.1:" + server.port() + "/postgres/t", Map.of("user", "postgres"), "p", "t");
     return new PostgresConnector().finder(address, question, answer);
+  }
+
+  @Test
+  void aTimeMayBeMatchedToSomeOfItsDigits() throws IOException {
+    server.sql(
+        "DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT n, '2027-01-01'::timestamp + n * interval"
+            + " '1 microsecond' AS \"a,b\", '23:59:59.5'::time AS tm FROM unnest(ARRAY[999, 1000,"
+            + " 1999, 2000]) n");
+    var question =
+        new RowSchema(
+            List.of(
+                new RowSchema.Field("a,b", RowSchema.Type.of(TypeName.TIMESTAMP), true),
+                new RowSchema.Field("tm", RowSchema.Type.of(TypeName.TIME), true)),
+            List.of());
+    var answer =
+        new RowSchema(
+            List.of(new RowSchema.Field("n", RowSchema.Type.of(TypeName.INT), true)), List.of());
+    var address =
+        new Address(
+            "127.0.0.1:" + server.port() + "/postgres/t",
+            Map.of("user", "postgres", "digits", "a%2Cb:3,tm:0"),
+            "p",
+            "t");
+    try (RowFinder finder = new PostgresConnector().finder(address, question, answer)) {
+      assertThat(
+              finder.find(
+                  List.of(
+                      LocalDateTime.parse("2027-01-01T00:00:00.001"), LocalTime.of(23, 59, 59))))
+          .containsExactlyInAnyOrder("{\"n\":1000}", "{\"n\":1999}");
+    }
   }
 
   @Test

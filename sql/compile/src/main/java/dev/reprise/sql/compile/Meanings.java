@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 
@@ -35,8 +36,15 @@ final class Meanings {
   private final Map<String, String> digested = new HashMap<>();
   private final Predicate<PlanStep> onlyAppends;
 
-  Meanings(Predicate<PlanStep> onlyAppends) {
+  private final Predicate<RelDataType> isCut;
+
+  /** For each table's column whose times are cut as they are read, its meaning if they are not. */
+  private final Map<String, String> uncut = new HashMap<>();
+
+  /** {@code isCut} says whether a table's times of a type are cut as they are read. */
+  Meanings(Predicate<PlanStep> onlyAppends, Predicate<RelDataType> isCut) {
     this.onlyAppends = onlyAppends;
+    this.isCut = isCut;
   }
 
   static String digest(String text) {
@@ -70,10 +78,15 @@ final class Meanings {
     return new StepText(inputs::get).of(step);
   }
 
-  /** A later input's columns are marked, since both sides of a join may be one table. */
+  /**
+   * A later input's columns are marked, since both sides of a join may be one table. An open window
+   * can carry on whether or not its times were cut.
+   */
   List<String> inputColumns(PlanStep step) {
+    boolean window = step instanceof PlanStep.Window || step instanceof PlanStep.WindowAggregate;
     return Rex.range(0, step.inputs().size()).stream()
         .flatMap(i -> columns(step.inputs().get(i)).stream().map(it -> it + "'".repeat(i)))
+        .map(it -> window ? uncut.getOrDefault(it, it) : it)
         .toList();
   }
 
@@ -125,7 +138,17 @@ final class Meanings {
                   + " of "
                   + work(step);
         };
-    return abridged(meaning + " as " + SqlTypes.text(field.type()));
+    String plain = abridged(meaning + " as " + SqlTypes.text(field.type()));
+    if (!(step instanceof PlanStep.Scan) || !hasCutTimes(field.type())) {
+      return plain;
+    }
+    String cut = abridged(plain + ", cut to its digits");
+    uncut.put(cut, plain);
+    return cut;
+  }
+
+  private boolean hasCutTimes(RelDataType type) {
+    return isCut.test(type) || SqlTypes.parts(type).stream().anyMatch(this::hasCutTimes);
   }
 
   /** Marks an expression that gave other values in an earlier release. */

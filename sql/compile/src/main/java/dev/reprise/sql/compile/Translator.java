@@ -12,6 +12,7 @@ import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.compile.stateful.DistinctRepeats;
 import dev.reprise.sql.compile.stateful.StatefulSteps;
+import dev.reprise.sql.compile.tables.ReadTimes;
 import dev.reprise.sql.compile.tables.TableReader;
 import dev.reprise.sql.compile.tables.TableWriter;
 import dev.reprise.sql.plan.InsertPlan;
@@ -54,7 +55,9 @@ final class Translator implements Translation {
   private final StepIdentities identities = new StepIdentities();
   private final OrderNeeds orderNeeds = new OrderNeeds(identities);
   private final Set<String> appending = new HashSet<>();
-  private final Meanings meanings = new Meanings(it -> appending.contains(identities.of(it)));
+  private final Meanings meanings =
+      new Meanings(
+          it -> appending.contains(identities.of(it)), it -> ReadTimes.areCut(source(), it));
   private final List<PlanStep.Scan> scans = new ArrayList<>();
   private final Map<Table, NamedReader> readers = new HashMap<>();
   private final Map<Table, String> outputs = new HashMap<>();

@@ -1,5 +1,6 @@
 package dev.reprise.sql.oracle;
 
+import dev.reprise.api.internal.PlanRule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -147,7 +148,12 @@ final class Spellings {
             .formatted(columns, folder, name.replaceFirst("-.*", ""), options);
     // Flink also loses its place after bad Base64, and drops the row.
     String from = " FROM spelt WHERE id NOT LIKE 'BYTES%' OR c12 IS NOT NULL";
+    // Later plan versions cut the digits of a second that Flink keeps.
     return new Question(
-        "spellings-" + name, List.of(table), "SELECT *" + from, "SELECT " + expected + from);
+        "spellings-" + name,
+        List.of(table),
+        "SELECT *" + from,
+        "SELECT " + expected + from,
+        PlanRule.FIRST);
   }
 }

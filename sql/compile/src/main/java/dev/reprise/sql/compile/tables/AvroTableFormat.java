@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaTimes;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -88,11 +87,12 @@ final class AvroTableFormat implements TableFormat {
 
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
-    JavaValue value = new RowTableFormat(source).decode(wire, scalar);
-    // The writer's unit may be finer than the column's.
-    return SqlTypes.isTimestamp(scalar)
-        ? source.strict(value, it -> CastCode.limit(source, it, scalar))
-        : value;
+    return new RowTableFormat(source).decode(wire, scalar);
+  }
+
+  @Override
+  public boolean alwaysCuts(RelDataType time) {
+    return SqlTypes.isTimestamp(time);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -73,11 +74,14 @@ final class CsvTableFormat implements TableFormat {
               cell,
               it ->
                   JavaValue.notNull(
-                      "TimeObjects.from(LocalTime.parse(%s.trim())) / %d * %2$d"
-                          .formatted(it, (int) Math.pow(10, 3 - scalar.getPrecision())),
-                      scalar));
+                      "TimeObjects.from(LocalTime.parse(" + it + ".trim()))", scalar));
       default -> texts.read(cell, scalar);
     };
+  }
+
+  @Override
+  public boolean alwaysCuts(RelDataType time) {
+    return time.getSqlTypeName() == SqlTypeName.TIME;
   }
 
   private JavaValue nullIf(JavaValue cell, String text) {

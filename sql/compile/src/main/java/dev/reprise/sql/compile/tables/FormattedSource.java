@@ -262,18 +262,26 @@ final class FormattedSource implements RecordSource {
                 .source()
                 .at(
                     stored.name().place(),
-                    () -> rows.read(row, column, NeededFields.by(List.of(scan)))));
+                    () -> read(rows, row, column, NeededFields.by(List.of(scan)), stored)));
       } else if (keys != null && layout.key().contains(column)) {
         values.add(
             JavaValue.nullable(
                 "(r.key() == null ? null : %s)"
-                    .formatted(keys.read("r.key()", layout.inKey(column), NeededFields.ALL)),
+                    .formatted(
+                        read(keys, "r.key()", layout.inKey(column), NeededFields.ALL, stored)),
                 column.type()));
       } else {
         values.add(translation.source().nullOf(column.type()));
       }
     }
     return values;
+  }
+
+  private JavaValue read(
+      WireRecord wire, String record, Field field, NeededFields needed, Statement.Stored column) {
+    return table.primaryKey().contains(table.stored().indexOf(column))
+        ? wire.readKey(record, field, needed, table.name() + "." + column.name().text())
+        : wire.read(record, field, needed);
   }
 
   private boolean isOfPlace(String key) {

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -36,11 +35,13 @@ record ParquetReading(RowTableFormat rows, Translation translation) implements T
         wire,
         text -> {
           var local = JavaValue.notNull("WireTimes.withoutZ(" + text + ")", TextValues.STRING);
-          return CastCode.limit(
-              rows.source(),
-              JavaValue.notNull(texts.read(local, TIMESTAMP).code(), scalar),
-              scalar);
+          return JavaValue.notNull(texts.read(local, TIMESTAMP).code(), scalar);
         });
+  }
+
+  @Override
+  public boolean alwaysCuts(RelDataType time) {
+    return SqlTypeUtil.isTimestamp(time);
   }
 
   @Override

@@ -18,6 +18,11 @@ interface TableFormat {
 
   JavaValue encode(JavaValue scalar);
 
+  /** Whether such a time is cut to its column's digits even in the first plan version. */
+  default boolean alwaysCuts(RelDataType time) {
+    return false;
+  }
+
   /** The code of the {@code Format} that writes such wire records. */
   String writer(RowClass wire);
 

@@ -1,12 +1,17 @@
 package dev.reprise.sql.compile.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
+import java.net.URLEncoder;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +49,8 @@ public final class TableLookup {
 
   /** The code for an array of the records that match. {@code values} go by the scan's columns. */
   public String find(SortedMap<Integer, JavaValue> values) {
-    WireRecord question = wire(values.keySet().stream().map(scan.fields()::get).toList());
+    List<Field> asked = values.keySet().stream().map(scan.fields()::get).toList();
+    WireRecord question = wire(asked);
     String lookup =
         translation.local(
             "pipeline.lookup(%s, %s, %s[].class).retries(%d)%s.inTable(%s)"
@@ -57,8 +63,18 @@ public final class TableLookup {
                         ? ""
                         : ".cache(%d, Duration.ofMillis(%dL))"
                             .formatted(target.cachedAnswers(), target.lifetime().toMillis()),
-                    JavaSource.quote(target.url())));
+                    JavaSource.quote(withDigits(target.url(), asked))));
     return lookup + ".get(" + question.write(List.copyOf(values.values())) + ")";
+  }
+
+  /** Has the table match a time to the digits that its answers are cut to. */
+  private String withDigits(String url, List<Field> asked) {
+    String digits =
+        asked.stream()
+            .filter(it -> ReadTimes.areCut(translation.source(), it.type()))
+            .map(it -> URLEncoder.encode(it.name(), UTF_8) + ":" + it.type().getPrecision())
+            .collect(joining(","));
+    return digits.isEmpty() ? url : TableUrls.withQuery(url, Map.of("digits", digits));
   }
 
   /** The scan's columns, from the matching record in this variable. */

@@ -100,6 +100,9 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
   }
 
   static JavaValue fromPath(JavaValue text, RelDataType type, Translation translation) {
-    return new TextValues(translation, ' ', false).read(text, type);
+    JavaValue value = new TextValues(translation, ' ', false).read(text, type);
+    return ReadTimes.areCut(translation.source(), type)
+        ? ReadTimes.cut(translation.source(), value, type)
+        : value;
   }
 }

@@ -98,13 +98,27 @@ final class WireRecord {
     return decode(field(row, record, column.name()), column.type(), needed.within(column.name()));
   }
 
+  /** The same for a column of the primary key, which has this name in a complaint. */
+  JavaValue readKey(String record, Field column, NeededFields needed, String name) {
+    return ReadTimes.areCut(source, column.type())
+        ? ReadTimes.ofKey(
+            source,
+            format.decode(field(row, record, column.name()), column.type()),
+            column.type(),
+            name)
+        : read(record, column, needed);
+  }
+
   private static JavaValue field(RowClass row, String record, String name) {
     return row.get(record, row.fields().stream().map(Field::name).toList().indexOf(name));
   }
 
   private JavaValue decode(JavaValue wire, RelDataType type, NeededFields needed) {
     if (SqlTypes.parts(type).isEmpty()) {
-      return JavaValue.nullable(source.boxed(format.decode(wire, type)).code(), type);
+      JavaValue value = format.decode(wire, type);
+      boolean cuts = ReadTimes.areCut(source, type) || format.alwaysCuts(type);
+      return JavaValue.nullable(
+          source.boxed(cuts ? ReadTimes.cut(source, value, type) : value).code(), type);
     } else if (!type.isStruct()) {
       return NestedCode.convert(
           source, wire, type, (part, partType) -> decode(part, partType, needed));

@@ -23,6 +23,17 @@ public final class TableChecks {
     return value;
   }
 
+  /** Fails if cutting a key's time has changed it, since two keys might then become one. */
+  public static long keepsDigits(long read, long cut, String column) {
+    if (read != cut) {
+      throw new IllegalArgumentException(
+          column
+              + " has more digits of a second than its type, and is in the primary key; declare it"
+              + " with more");
+    }
+    return cut;
+  }
+
   /** Whether Debezium's record of this operation retracts its row {@code before}. */
   public static boolean retracts(
       @Nullable String operation, @Nullable Object before, @Nullable Object after) {
