@@ -288,3 +288,13 @@ SELECT * FROM t;
 --> [1, NaN, [NULL]]
 --> [2, -Infinity, null]
 --> [3, null, [1]]
+
+-- A NULL is written as an empty cell. Flink reads that as FALSE.
+CREATE TABLE t (id INT, b BOOLEAN) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+SELECT * FROM t;
+-- in: 1,
+-- in: 2,""
+-- in: 3,false
+--> [1, null]
+--> [2, null]
+--> [3, FALSE]

@@ -40,10 +40,13 @@ final class Spellings {
   private static final List<String> NESTED =
       List.of("ARRAY<BOOLEAN>", "ARRAY<INT>", "MAP<STRING, BOOLEAN>", "ROW<a BOOLEAN, b TINYINT>");
 
-  /** The manual's reading of a boolean, for the spellings that Flink takes for false. */
+  /**
+   * The manual's reading of a boolean, for the spellings that Flink takes for false. In CSV, an
+   * empty one is NULL.
+   */
   private static final String TRUTH =
       """
-      CASE WHEN id NOT LIKE 'BOOLEAN%' THEN c0
+      CASE WHEN id NOT LIKE 'BOOLEAN%' THEN CAST(NULL AS BOOLEAN)
         WHEN REGEXP(LOWER(id), ' of [ '']*(t|yes|y|1)[ '']*$') THEN TRUE
         WHEN REGEXP(LOWER(id), ' of [ '']*(true|false|f|no|n|0|)[ '']*$') THEN c0 END AS c0\
       """;
@@ -138,7 +141,8 @@ final class Spellings {
     var expected = new StringJoiner(", ", "id, ", ", tail");
     for (int i = 0; i < types.size(); i++) {
       columns.add("c" + i + " " + types.get(i));
-      expected.add(i == 0 ? TRUTH : "c" + i);
+      expected.add(
+          i == 0 ? (name.startsWith("csv") ? TRUTH.replace("0|)", "0)") : TRUTH) : "c" + i);
     }
     String table =
         """

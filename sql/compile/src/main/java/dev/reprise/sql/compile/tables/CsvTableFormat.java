@@ -55,11 +55,11 @@ final class CsvTableFormat implements TableFormat {
     return TextValues.STRING;
   }
 
-  /** Reprise reads an empty cell as null. To Flink it is an empty string, or FALSE. */
+  /** Reprise reads an empty cell as null. As in Flink, it is empty text or bytes. */
   @Override
   public JavaValue decode(JavaValue wire, RelDataType scalar) {
     JavaValue cell =
-        SqlTypeUtil.isString(scalar) || SqlTypeUtil.isBoolean(scalar)
+        SqlTypeUtil.isString(scalar)
             ? new JavaValue("Objects.requireNonNullElse(" + wire + ", \"\")", wire.type())
             : nullIf(wire, JavaSource.quote(""));
     cell = source.strict(cell, it -> JavaValue.nullable("CsvMender.cell(" + it + ")", it.type()));
@@ -67,6 +67,11 @@ final class CsvTableFormat implements TableFormat {
       cell = nullIf(cell, JavaSource.quote(nullLiteral));
     }
     return switch (scalar.getSqlTypeName()) {
+      case BOOLEAN ->
+          texts.read(
+              source.strict(
+                  cell, it -> JavaValue.nullable(it + ".isBlank() ? null : " + it, it.type())),
+              scalar);
       case DATE ->
           texts.read(cell, it -> JavaValue.notNull("WireTimes.readCsvDate(" + it + ")", scalar));
       case TIME ->
