@@ -6,6 +6,6 @@
 
 **Cause.** A script of 0.5.0 does not say which columns it reads as text, so all of them were taken for new.
 
-**Fix.** The check is undone for those scripts. `NewTextColumnsTest` covers that.
+**First fix, undone.** The check was left out for those scripts. If such a file really had unmarked bytes, a newer script was then replayed on their Base64, as `old-parquet-bundle-gives-base64.sh` showed.
 
-**What is open.** If such a file really had unmarked bytes, the newer script is replayed on their Base64, as before that commit. The capture has no file types to tell the two apart, and marked text is far more common. No other fix was tried. The case `old-parquet-bundle-gives-base64.sh` shows it.
+**Decision.** The capture has no file types to tell the two apart, so the replay says that it can't verify. That is a lost verdict for a column whose every value is the Base64 of some text, and no longer a wrong one. `NewTextColumnsTest` covers it.

@@ -241,11 +241,8 @@ public final class Dataflow {
     return columns == null ? List.of() : columns.getOrDefault(input, List.of());
   }
 
-  /** Those of them that earlier code is known not to have asked for. */
+  /** Those of them that earlier code did not ask for. A script of release 0.5.0 asked for none. */
   public List<String> textColumnsBeyond(Dataflow earlier, String input) {
-    if (earlier.script != null && earlier.script.textColumns() == null) {
-      return List.of();
-    }
     List<String> known = earlier.textColumns(input);
     return textColumns(input).stream().filter(it -> !known.contains(it)).toList();
   }

@@ -25,10 +25,11 @@ class NewTextColumnsTest {
   }
 
   @Test
-  void aColumnIsNewOnlyIfTheEarlierScriptSaysWhichItHad() {
+  void aColumnIsNewUnlessTheEarlierScriptAskedForIt() {
     Dataflow fix = asking("status", "town");
     assertThat(fix.textColumnsBeyond(asking("status"), "t")).containsExactly("town");
-    assertThat(fix.textColumnsBeyond(Dataflow.of(new EarlierScript(), Map.of()), "t")).isEmpty();
+    assertThat(fix.textColumnsBeyond(Dataflow.of(new EarlierScript(), Map.of()), "t"))
+        .containsExactly("status", "town");
   }
 
   private static Dataflow asking(String... columns) {
