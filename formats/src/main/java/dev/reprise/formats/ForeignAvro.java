@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -292,12 +293,25 @@ final class ForeignAvro {
     int[] targets = exact.clone();
     var spelling = new FieldSpelling(wanted);
     for (int i = 0; i < exact.length && !oldRules; i++) {
-      int alike = spelling.find(written.getFields().get(i).name());
+      String name = written.getFields().get(i).name();
+      int alike =
+          defaults.ofTable && Rule.AVRO_CASE.isIn(rules)
+              ? inAnyCase(name, wanted)
+              : spelling.find(name);
       if (exact[i] < 0 && Arrays.stream(exact).noneMatch(it -> it == alike)) {
         targets[i] = alike;
       }
     }
     return targets;
+  }
+
+  /** The one column of a table that has this name in any case, or -1. */
+  private static int inAnyCase(String name, Shape table) {
+    int[] alike =
+        IntStream.range(0, table.memberCount())
+            .filter(i -> table.member(i).jsonName().equalsIgnoreCase(name))
+            .toArray();
+    return alike.length == 1 ? alike[0] : -1;
   }
 
   /** A field that was given another name has its Java name only in a schema that Reprise wrote. */

@@ -57,6 +57,8 @@ public enum Rule {
   RECORD_SEEDS(5),
   /** A generated Avro class gets its own schema's scales and defaults, wherever it is nested. */
   AVRO_RESOLUTION(5),
+  /** A SQL table reads an Avro field whose name differs from its column's only in case. */
+  AVRO_CASE(7),
   /** A schema's id may be a GUID, may be in a header, and may precede JSON. */
   SCHEMA_IDS(5),
   /** An output of late records counts among those that would lose a message's unknown fields. */
