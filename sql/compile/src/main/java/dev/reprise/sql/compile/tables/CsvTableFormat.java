@@ -107,13 +107,12 @@ final class CsvTableFormat implements TableFormat {
 
   @Override
   public String reader(RowClass wire, RelDataType declared) {
-    long figures =
+    List<String> parsers =
         SqlTypes.parts(declared).stream()
-            .takeWhile(it -> SqlTypeUtil.isNumeric(it) || SqlTypeUtil.isDatetime(it))
-            .count();
-    return "Format.mended(%s, new CsvMender((char) %s, %s, %s, %s))"
-        .formatted(
-            writer(wire), (int) separator, wire.fields().size(), figures, texts.ignoresErrors());
+            .map(type -> source.function(TextValues.STRING, cell -> decode(cell, type)))
+            .toList();
+    return "Format.mended(%s, new CsvMender((char) %s, List.<CsvMender.Parser>of(%s), %s))"
+        .formatted(writer(wire), (int) separator, JavaSource.list(parsers), texts.ignoresErrors());
   }
 
   @Override

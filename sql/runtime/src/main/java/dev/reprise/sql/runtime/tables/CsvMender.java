@@ -3,27 +3,28 @@ package dev.reprise.sql.runtime.tables;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a row that ends with the separator. With {@code ignoring}, it also fills up a row that has
- * too few cells, and passes over any other bad one. What may be several rows is left for the parser
- * to refuse.
+ * too few cells, and passes over any other bad one. A short line in which no cell has a value is a
+ * title or a comment. What may be several rows is left for the parser to refuse.
  *
- * @param figures how many of the first columns are numbers, dates or times
+ * @param parsers for each column, what gives a cell's value, or null if it has none
  */
-public record CsvMender(char separator, int columns, int figures, boolean ignoring)
+public record CsvMender(char separator, List<Parser> parsers, boolean ignoring)
     implements Function<byte[], byte @Nullable []> {
+  /** Reads a cell as the table reads those of a whole row. */
+  @FunctionalInterface
+  public interface Parser {
+    @Nullable Object parse(String cell);
+  }
+
   /** The text of a cell that a row lacked. */
   static final String MISSING = "\0missing";
-
-  /** It has every number, date and time that a cell can give. */
-  private static final Pattern FIGURE =
-      Pattern.compile(
-          "[\\s\"+.-]*(\\p{Nd}[\\P{L}\\p{XDigit}xptz]*|(NaN|Infinity)[\\s\"]*)",
-          Pattern.CASE_INSENSITIVE);
 
   /** A cell's text, or null if its row lacked it. */
   public static @Nullable String cell(String text) {
@@ -40,10 +41,10 @@ public record CsvMender(char separator, int columns, int figures, boolean ignori
   public byte @Nullable [] apply(byte[] bytes) {
     // With a character for each byte, those that are not UTF-8 reach the parser as they were.
     String row = new String(bytes, ISO_8859_1).replaceAll("\\A\\xEF\\xBB\\xBF|[\r\n]+\\z", "");
-    int cells = 1;
+    int columns = parsers.size();
+    List<String> found = new ArrayList<>();
     boolean inQuotes = false;
     boolean sound = true;
-    boolean valued = false;
     int start = 0;
     for (int at = 0; at < row.length(); at++) {
       char each = row.charAt(at);
@@ -53,22 +54,22 @@ public record CsvMender(char separator, int columns, int figures, boolean ignori
       } else if (!inQuotes && (each == '\r' || each == '\n')) {
         return bytes;
       } else if (!inQuotes && each == separator) {
-        valued = valued || givesValue(cells, row.substring(start, at));
-        cells++;
+        found.add(row.substring(start, at));
         start = at + 1;
       } else if (!inQuotes && quoted) {
         sound = false;
       }
     }
     sound &= !inQuotes;
-    valued = valued || givesValue(cells, row.substring(start));
+    found.add(row.substring(start));
+    int cells = found.size();
     if (sound && cells == columns + 1 && row.charAt(row.length() - 1) == separator) {
       return row.substring(0, row.length() - 1).getBytes(ISO_8859_1);
     }
     if (!sound || cells != columns) {
       refuseOtherSeparators(row);
     }
-    if (ignoring && sound && cells < columns && (!valued || endsWithinACharacter(row))) {
+    if (ignoring && sound && cells < columns && (!hasValue(found) || endsWithinACharacter(row))) {
       return null;
     } else if (ignoring && sound && cells <= columns) {
       return (row + (separator + MISSING).repeat(columns - cells)).getBytes(ISO_8859_1);
@@ -78,6 +79,7 @@ public record CsvMender(char separator, int columns, int figures, boolean ignori
 
   /** A few columns may fit another separator by chance, so it must then be in the first cell. */
   private void refuseOtherSeparators(String row) {
+    int columns = parsers.size();
     String bare = row.replaceAll("\"[^\"]*\"", "");
     for (char other : ",;\t|".toCharArray()) {
       if (other != separator
@@ -91,14 +93,21 @@ public record CsvMender(char separator, int columns, int figures, boolean ignori
     }
   }
 
-  /** A short line in which no cell does is a title or a comment. The first cell's number is 1. */
-  private boolean givesValue(int number, String cell) {
-    // A value in UTF-16 or in another form must reach the parser, which stops at it.
-    String narrow = cell.replaceAll("[\\x00\\xFE\\xFF]", "");
-    String text = new String(narrow.getBytes(ISO_8859_1), UTF_8);
-    return number > figures
-        || FIGURE.matcher(text).matches()
-        || OtherForms.include(text.replace("\"", ""));
+  private boolean hasValue(List<String> cells) {
+    for (int i = 0; i < cells.size(); i++) {
+      String text = new String(cells.get(i).getBytes(ISO_8859_1), UTF_8);
+      String bare =
+          text.startsWith("\"") ? text.substring(1, text.length() - 1).replace("\"\"", "\"") : text;
+      // UTF-16, or a value in another form, must reach the table, which stops at it.
+      try {
+        if (bare.contains("\0") || parsers.get(i).parse(bare) != null) {
+          return true;
+        }
+      } catch (Misdeclared _) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean endsWithinACharacter(String row) {

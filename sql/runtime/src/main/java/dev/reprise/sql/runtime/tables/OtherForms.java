@@ -21,7 +21,11 @@ public final class OtherForms {
               "(((0?[1-9]|[12]\\d|3[01])[-/.]){2}(\\d\\d){1,2}|\\d{4}[/.]\\d\\d?[/.]\\d\\d?)(,?[ t]"
                   + CLOCK
                   + ")?",
-              "([a-z]+,? )?(\\d\\d?[- /]" + MONTH + "|" + MONTH + " +\\d\\d?),?[- /]\\d\\d.*",
+              "((mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(\\d\\d?[- /]"
+                  + MONTH
+                  + "|"
+                  + MONTH
+                  + " +\\d\\d?),?[- /]\\d\\d.*",
               "\\d{5,19}(\\.\\d+)?",
               CLOCK),
           Pattern.CASE_INSENSITIVE);
@@ -54,11 +58,6 @@ public final class OtherForms {
       throw refusal(text, "a number");
     }
     return read;
-  }
-
-  /** Whether a text is a number, a date or a time in any of these forms. */
-  static boolean include(String text) {
-    return TIME.matcher(plain(text)).matches() || NUMBER.matcher(plain(text)).matches();
   }
 
   /** The text with plain digits and signs in place of full-width ones. */

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MendersTest {
   private static final JsonMender ROW = JsonMender.row(List.of("s"), JsonMender.text(false));
-  private static final CsvMender CSV = new CsvMender(',', 3, 1, true);
+  private static final CsvMender CSV = csv(true);
+
+  /** For a whole number and two texts. */
+  private static CsvMender csv(boolean ignoring) {
+    return new CsvMender(
+        ',', List.of(it -> it.matches("\\d+") ? it : null, it -> it, it -> it), ignoring);
+  }
 
   private static String mended(Function<byte[], byte[]> mender, String record) {
     byte[] bytes = mender.apply(record.getBytes(UTF_8));
@@ -45,7 +52,7 @@ class MendersTest {
   @Test
   void csvIsCutIntoCellsAsTheParserCutsIt() {
     assertThat(mended(CSV, "1,a,2,")).isEqualTo("1,a,2");
-    assertThat(mended(new CsvMender(',', 3, 1, false), "1,a,2,\r")).isEqualTo("1,a,2");
+    assertThat(mended(csv(false), "1,a,2,\r")).isEqualTo("1,a,2");
     assertThat(mended(CSV, "1,5\" disk")).isEqualTo("1,5\" disk," + CsvMender.MISSING);
     assertThat(mended(CSV, "\uFEFF\"a,\"\"\r\",ö"))
         .isEqualTo("\"a,\"\"\r\",ö," + CsvMender.MISSING);
@@ -64,11 +71,16 @@ class MendersTest {
 
   @Test
   void aShortRowInAnotherFormIsNoTitle() {
-    var mender = new CsvMender(',', 3, 2, true);
+    var mender =
+        new CsvMender(
+            ',',
+            Collections.nCopies(3, it -> OtherForms.number(OtherForms.time(null, it), it)),
+            true);
     for (String row : List.of("2027-01-31 10:00:00 UTC", "\"31-Jan-2027\"", "(12)")) {
       assertThat(mender.apply(row.getBytes(ISO_8859_1))).as(row).isNotNull();
     }
     assertThat(mender.apply("1,10".getBytes(UTF_16))).isNotNull();
     assertThat(mender.apply("Sales in 2027".getBytes(ISO_8859_1))).isNull();
+    assertThat(mender.apply("Exported 9 Jan 2027 by us".getBytes(ISO_8859_1))).isNull();
   }
 }
