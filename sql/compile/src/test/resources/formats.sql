@@ -87,7 +87,7 @@ SELECT * FROM t;
 
 CREATE TABLE t (a INT, b STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
 SELECT * FROM t;
--- in: a,b
+-- in: x,b
 -- in: 1
 -- in: 2,x,y
 --> [1, null]

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.internal.MayHaveHeader;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.AvroCopier;
@@ -289,7 +290,12 @@ public final class Formats {
       case Format.Csv csv ->
           new Encoding.Csv(
               csv.separator(),
-              csv.header() ? new CsvEncoder<>(csv, Codecs.of(type), Rule.CURRENT).header() : null);
+              csv.header() ? new CsvEncoder<>(csv, Codecs.of(type), Rule.CURRENT).header() : null,
+              type.isAnnotationPresent(MayHaveHeader.class)
+                  ? Shape.of(Codecs.of(type).schema()).members().stream()
+                      .map(Shape.Member::jsonName)
+                      .toList()
+                  : null);
       case Format.Avro _ ->
           new Encoding.Avro(Codecs.of(type).schema().toString(), AvroClasses.schemaOf(type));
       case Format.Protobuf _ -> ProtobufLayout.of(type);

@@ -22,7 +22,10 @@ public enum PlanRule {
           + " give NULL"),
   /** Times in every format, and in the questions and answers of lookups. */
   TIMES_ARE_CUT(
-      2, "a time is cut to its column's digits as it is read, where it used to keep more");
+      2, "a time is cut to its column's digits as it is read, where it used to keep more"),
+  /** It names the columns in the stored plan, which release 0.6.0 would not heed. */
+  CSV_HEADERS(
+      2, "a CSV file's header is passed over with any title above it, where they used to be rows");
 
   /** The plan version of every script that release 0.6.0 or earlier compiled. */
   public static final int FIRST = 1;

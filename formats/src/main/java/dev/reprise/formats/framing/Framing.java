@@ -12,8 +12,9 @@ public interface Framing {
 
   static Framing of(Encoding encoding) {
     return switch (encoding) {
-      case Encoding.Lines _ -> new LineFraming(LineFraming.NO_SEPARATOR, false);
-      case Encoding.Csv csv -> new LineFraming(csv.separator(), csv.header() != null);
+      case Encoding.Lines _ -> new LineFraming(LineFraming.NO_SEPARATOR, false, null);
+      case Encoding.Csv csv ->
+          new LineFraming(csv.separator(), csv.header() != null, csv.columns());
       case Encoding.Avro _ -> new AvroFraming();
       case Encoding.Delimited _, Encoding.Protobuf _, Encoding.Registered _ ->
           new DelimitedFraming();

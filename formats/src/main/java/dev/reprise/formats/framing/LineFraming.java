@@ -1,6 +1,7 @@
 package dev.reprise.formats.framing;
 
 import static dev.reprise.formats.TextLines.afterByteOrderMark;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -8,13 +9,16 @@ import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Records;
 import dev.reprise.formats.TextLines;
 import dev.reprise.formats.decoding.UnreadableLine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lines of text, or rows of CSV, in whose quotes a line feed ends nothing. Each line feed in quotes
  * adds a blank line, so that records keep their numbers in the file. The header is passed on too,
- * so that it is checked even if no row follows.
+ * so that it is checked even if no row follows. An {@link OptionalHeader} becomes blank lines.
  */
 final class LineFraming implements Framing {
   static final char NO_SEPARATOR = '\n';
@@ -29,7 +33,11 @@ final class LineFraming implements Framing {
   /** Where the file's first record starts. */
   private int headerEnd;
 
-  LineFraming(char separator, boolean hasHeader) {
+  private final @Nullable OptionalHeader optionalHeader;
+
+  /** {@code columns} are the names in a header that files may have, or null. */
+  LineFraming(char separator, boolean hasHeader, @Nullable List<String> columns) {
+    this.optionalHeader = columns == null ? null : new OptionalHeader(separator, columns);
     this.separator = separator;
     this.hasHeader = hasHeader;
   }
@@ -73,7 +81,8 @@ final class LineFraming implements Framing {
     byte[] array = bytes.array();
     int from = bytes.from();
     droppedReturns.clear();
-    for (int count = 0, line = 1; count < limit && from < bytes.to(); count++, line++) {
+    int passedOver = offset == 0 ? linesOfOptionalHeader(bytes, last) : 0;
+    for (int count = -passedOver, line = 1; count < limit && from < bytes.to(); count++, line++) {
       int end = endOfRow(array, from, bytes.to(), last);
       if (end == INCOMPLETE) {
         break;
@@ -82,7 +91,9 @@ final class LineFraming implements Framing {
       if (textEnd < end) {
         droppedReturns.set(line);
       }
-      if (header.length > 0
+      if (count < 0) {
+        lines.writeByte('\n');
+      } else if (header.length > 0
           && textEnd - from >= header.length
           && offset + (from - bytes.from()) >= headerEnd
           && Arrays.equals(
@@ -108,6 +119,25 @@ final class LineFraming implements Framing {
       from = Math.min(end + 1, bytes.to());
     }
     return from - bytes.from();
+  }
+
+  /** It goes by the lines that the file has so far, so that no row waits for more. */
+  private int linesOfOptionalHeader(Bytes start, boolean last) {
+    if (optionalHeader == null) {
+      return 0;
+    }
+    byte[] array = start.array();
+    List<String> top = new ArrayList<>();
+    int from = afterByteOrderMark(array, start.from(), start.to());
+    while (top.size() < OptionalHeader.MOST_LINES && from < start.to()) {
+      int end = endOfRow(array, from, start.to(), last);
+      if (end == INCOMPLETE) {
+        break;
+      }
+      top.add(new String(array, from, withoutReturn(array, from, end) - from, UTF_8));
+      from = end + 1;
+    }
+    return optionalHeader.linesIn(top);
   }
 
   /** Only a file starts with a byte order mark. In a message, that character is safe. */

@@ -156,7 +156,7 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
         boolean isTable = event.writes().operator().kind() == Plan.Kind.BROADCAST;
         keyed(isTable ? own : route.consumer().operator().name(), text, visitor);
       } else if (event.writes().operator().ports().get(route.port()).encoding()
-              instanceof Encoding.Csv(char separator, String header)
+              instanceof Encoding.Csv(char separator, String header, _)
           && header != null) {
         visitor.data(new CsvTrees(separator, header).of(text));
       } else {

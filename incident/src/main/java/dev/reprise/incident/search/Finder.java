@@ -391,7 +391,7 @@ public final class Finder {
   private List<Match> scan(Epoch epoch, OutputPart part, int wanted) throws IOException {
     CsvTrees csv =
         !query.fields.isEmpty()
-                && part.encoding() instanceof Encoding.Csv(char separator, String header)
+                && part.encoding() instanceof Encoding.Csv(char separator, String header, _)
                 && header != null
             ? new CsvTrees(separator, header)
             : null;

@@ -79,7 +79,8 @@ public final class Reframing {
     return switch (encoding) {
       case null -> null;
       case Encoding.Lines lines -> lines;
-      case Encoding.Csv csv -> new Encoding.Csv(csv.separator(), csv.header() == null ? null : "");
+      case Encoding.Csv csv ->
+          new Encoding.Csv(csv.separator(), csv.header() == null ? null : "", csv.columns());
       case Encoding.Avro _ -> new Encoding.Avro("", null);
       case Encoding.Delimited _, Encoding.Protobuf _, Encoding.Registered _ ->
           new Encoding.Delimited();

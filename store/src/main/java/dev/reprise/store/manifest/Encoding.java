@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -22,8 +23,19 @@ public sealed interface Encoding {
   /** In a file, each record follows its length as an unsigned varint. */
   record Delimited() implements Encoding {}
 
-  /** {@code header} is the first line of a file that is written, or null if files have none. */
-  record Csv(char separator, @Nullable String header) implements Encoding {}
+  /**
+   * @param header the first line of a file that is written, or null if files need have none
+   * @param columns the names by which a header is known in a file that need have none, or null
+   */
+  record Csv(
+      char separator,
+      @Nullable String header,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> columns)
+      implements Encoding {
+    public Csv(char separator, @Nullable String header) {
+      this(separator, header, null);
+    }
+  }
 
   /** {@code published} is the schema of a class that Avro generated, and otherwise null. */
   record Avro(String schema, @Nullable String published) implements Encoding {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.junit.TestPipeline;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +58,35 @@ class CsvLinesTest {
           .isEqualTo(
               rows(script, cell + ",").stream().filter(it -> !it.equals("[null, null]")).toList());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeaderIsPassedOverWithAnyTitleAboveIt(boolean ignoring) {
+    SqlScript script = script("shop_id STRING, v INT, w INT", ignoring);
+    for (String top :
+        List.of(
+            "",
+            "shop_id,v,w\n",
+            "\uFEFF\"Shop ID\", V ,W,\r\n",
+            "Sales in March\n\nshop_id,v,w\n",
+            "Sales in March,,\n,,\n\"By shop,\nand day\"\nshop_id,v,w\n",
+            "\"Net\" sales\nPrinted,today\nshop_id,v,w\n")) {
+      assertThat(rows(script, top + "a,1,2\nb,3,4"))
+          .as(top)
+          .containsExactly("[a, 1, 2]", "[b, 3, 4]");
+    }
+  }
+
+  @Test
+  void noRowIsTakenForATitle() {
+    assertThat(rows(script("a STRING, b STRING", true), "x,y\na,b\nz"))
+        .containsExactly("[a, b]", "[x, y]", "[z, null]");
+    assertThat(rows(script("a STRING", true), "x\na")).containsExactly("[a]", "[x]");
+    SqlScript longer = script("a STRING, b STRING, c INT", true);
+    assertThat(rows(longer, "a\nx,y")).containsExactly("[a, null, null]", "[x, y, null]");
+    assertThat(rows(longer, "a,b\nx,y")).containsExactly("[x, y, null]");
+    assertThat(rows(longer, "x,y\na,b")).containsExactly("[a, b, null]", "[x, y, null]");
   }
 
   private static SqlScript script(String columns, boolean ignoring) {

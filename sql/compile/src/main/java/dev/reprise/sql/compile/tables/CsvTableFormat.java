@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -21,6 +22,7 @@ final class CsvTableFormat implements TableFormat {
   private final TextValues texts;
   private final char separator;
   private final @Nullable String nullLiteral;
+  private boolean readsFiles;
 
   CsvTableFormat(TableOptions options, String prefix, Translation translation) {
     source = translation.source();
@@ -39,6 +41,17 @@ final class CsvTableFormat implements TableFormat {
     options.oneOf(prefix + "allow-comments", "false");
     options.oneOf(prefix + "write-bigdecimal-in-scientific-notation", "false");
     options.ignore(prefix + "array-element-delimiter");
+  }
+
+  @Override
+  public TableFormat inFiles() {
+    readsFiles = true;
+    return this;
+  }
+
+  @Override
+  public String annotations(List<Field> columns) {
+    return readsFiles && source.follows(PlanRule.CSV_HEADERS) ? "@MayHaveHeader " : "";
   }
 
   @Override
