@@ -94,6 +94,24 @@ class SqlIT {
   }
 
   @Test
+  void shortRowsAreCountedAndAHeaderIsNoRow() throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("t"));
+    Files.writeString(folder.resolve("a.csv"), "Sales in March\nid,v\na,1\n");
+    Files.writeString(folder.resolve("b.csv"), "\nSales in April\nb,2\nc\nd,4,\n");
+    Files.writeString(
+        dir.resolve("p.sql"),
+        """
+        CREATE TABLE t (id STRING, v INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+        SELECT COUNT(*) FROM t
+        """);
+
+    var ran = shell.ok("sql", "--final", "p.sql");
+
+    assertThat(ran.out()).isEqualTo("[5]\n");
+    assertThat(ran.err()).contains("2 CSV rows lacked cells", "the first is b.csv line 2 of t");
+  }
+
+  @Test
   void aKeysChangesAreReadInTheOrderOfTheirFiles() throws Exception {
     Path folder = Files.createDirectory(dir.resolve("t"));
     String change = "{\"op\":\"u\",\"before\":{\"k\":1},\"after\":{\"k\":1,\"n\":";

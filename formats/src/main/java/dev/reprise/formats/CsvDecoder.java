@@ -162,9 +162,10 @@ final class CsvDecoder<T> implements Decoder<T> {
       return null;
     }
     if (cells.size() != width) {
-      throw new BadLine(
+      String problem =
           "it has %d cells, but the %s has %d"
-              .formatted(cells.size(), header == null ? "record" : "header", width));
+              .formatted(cells.size(), header == null ? "record" : "header", width);
+      throw cells.size() < width ? BadLine.lackingCells(problem) : new BadLine(problem);
     }
     return recordOf(cells, cellOf);
   }

@@ -46,6 +46,11 @@ public final class SetAside {
       }
     }
 
+    /** Where it is, in words. */
+    public String placeIn(String partition) {
+      return partition + (isOffset ? " offset " : " line ") + position;
+    }
+
     /** How the list names it. */
     public String mark(String partition) {
       int crc = Checked.crc32c(value.array(), value.from(), value.length());

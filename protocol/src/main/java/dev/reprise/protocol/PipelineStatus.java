@@ -7,6 +7,7 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.QuotedRecords;
 import dev.reprise.store.manifest.Setbacks;
+import dev.reprise.store.manifest.ShortRows;
 import dev.reprise.store.manifest.Submission;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceRecords the lines of input in committed epochs
  * @param lateRecords those that missed a window in committed epochs
  * @param droppedTimers the clock timers that the end of input left unfired
+ * @param shortRows null unless an input has filled up rows of CSV in committed epochs
  * @param listed the retained epochs that have a capture
  * @param gaps the retained epochs that have none
  * @param pending the committed epochs whose logs have yet to reach the store
@@ -55,6 +57,7 @@ public record PipelineStatus(
     long sourceRecords,
     long lateRecords,
     long droppedTimers,
+    @Nullable ShortRows shortRows,
     long listed,
     long gaps,
     long pending,
@@ -88,6 +91,7 @@ public record PipelineStatus(
         0,
         0,
         0,
+        null,
         0,
         0,
         0,
@@ -123,6 +127,7 @@ public record PipelineStatus(
         sourceRecords,
         lateRecords,
         droppedTimers,
+        shortRows,
         listed,
         gaps,
         pending,

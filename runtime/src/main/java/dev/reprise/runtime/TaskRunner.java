@@ -35,6 +35,7 @@ import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.ShortRows;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Uploads;
@@ -114,6 +115,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   private final long restoredLastWatermark;
   private final long droppedBefore;
+  private final @Nullable ShortRows shortBefore;
 
   /** Stopping a task breaks its snapshot, which must not hide why it stopped. */
   private final AtomicBoolean reported = new AtomicBoolean();
@@ -126,6 +128,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     this.restoredLastWatermark = IdleWatermark.highestIn(restored());
     this.droppedBefore =
         self.index() == 0 ? restored().stream().mapToLong(TaskSnapshot::droppedTimers).sum() : 0;
+    this.shortBefore = self.index() == 0 ? ShortRows.in(restored()) : null;
     this.thread =
         Carriers.virtual(carriedNanos)
             .name(owner.assignment.submission().name() + "/" + self)
@@ -428,6 +431,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     Long last =
         task instanceof SourceTask && lastWatermark() != Long.MIN_VALUE ? lastWatermark() : null;
     long dropped = droppedBefore + task.outbox().droppedTimers();
+    ShortRows shortRows =
+        task instanceof SourceTask source && owner.assignment.level() >= ShortRows.SINCE_LEVEL
+            ? ShortRows.sum(shortBefore, source.shortRows())
+            : null;
     List<Position> positions = positions();
     List<FileRead> deleted = deletedFiles();
     CoordinatorState coordinator = coordinatorState();
@@ -460,7 +467,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         List.of(),
                         idleUpTo,
                         ledger.join().orElse(null),
-                        coordinator))
+                        coordinator,
+                        shortRows))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     owner.epochs.passed(ended);

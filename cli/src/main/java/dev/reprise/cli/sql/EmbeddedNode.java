@@ -1,5 +1,7 @@
 package dev.reprise.cli.sql;
 
+import dev.reprise.cli.terminal.Harmless;
+import dev.reprise.cli.terminal.StatusText;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.InputDiscard;
@@ -79,6 +81,7 @@ final class EmbeddedNode implements AutoCloseable {
     try (var client = ClusterClient.connect(store)) {
       PipelineStatus status = client.submit(job);
       running = job;
+      boolean toldOfShortRows = false;
       Instant quietUntil = Instant.now().plus(QUIET_DELAY);
       while (status.state() != PipelineStatus.State.FINISHED) {
         if (cancelled || (status.problem() != null && !status.delayed())) {
@@ -108,6 +111,16 @@ final class EmbeddedNode implements AutoCloseable {
         }
         Thread.sleep(LOOK_EVERY);
         status = client.status(name);
+        // An endless query must say so too, and need not say it again.
+        if (!toldOfShortRows
+            && status.shortRows() != null
+            && status.state() != PipelineStatus.State.FINISHED) {
+          toldOfShortRows = true;
+          Terminal.note("So far, " + Harmless.entry(StatusText.of(status.shortRows())));
+        }
+      }
+      if (status.shortRows() != null) {
+        Terminal.note(Harmless.entry(StatusText.of(status.shortRows())));
       }
     } finally {
       discardInputs();

@@ -13,6 +13,7 @@ import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Scaling;
 import dev.reprise.store.manifest.Setbacks;
+import dev.reprise.store.manifest.ShortRows;
 import dev.reprise.store.manifest.Submission;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -24,7 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** A pipeline's status, for people. */
-final class StatusText {
+public final class StatusText {
   private StatusText() {}
 
   static String of(PipelineStatus status) {
@@ -122,6 +123,9 @@ final class StatusText {
               Locale.ROOT,
               "timers    %,d on the clock were set after the input had ended, and never fired",
               status.droppedTimers()));
+    }
+    if (status.shortRows() != null) {
+      lines.add("short     " + of(status.shortRows()));
     }
     if (!status.shed().isEmpty()) {
       lines.add(
@@ -266,5 +270,10 @@ final class StatusText {
             QuantityText.percent(gauge.backPressured() / gauge.tasks()),
             QuantityText.watermark(gauge.watermark()),
             gauge.hasBacklog() ? ", has a backlog" : gauge.idle() ? ", idle" : "");
+  }
+
+  public static String of(ShortRows rows) {
+    return "%s lacked cells and got NULLs for them, as a title would; the first is %s"
+        .formatted(Plurals.of(rows.count(), "CSV row"), rows.first());
   }
 }

@@ -23,6 +23,7 @@ import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.ManifestWriter;
+import dev.reprise.store.manifest.ShortRows;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
@@ -622,6 +623,7 @@ public final class Leader {
         now.sourceRecords(),
         now.lateRecords(),
         now.snapshots().stream().mapToLong(TaskSnapshot::droppedTimers).sum(),
+        ShortRows.in(now.snapshots()),
         now.epochTable().sum(EpochDigest::listed),
         now.epochTable().sum(EpochDigest::gaps),
         pending.size(),

@@ -430,7 +430,8 @@ final class ModelTasks implements Deployment {
         null,
         isSource(task) || !owedResults ? null : epoch,
         null,
-        isSource(task) && task.index() == 0 ? coordinatorState(epoch, assignment.attempt()) : null);
+        isSource(task) && task.index() == 0 ? coordinatorState(epoch, assignment.attempt()) : null,
+        null);
   }
 
   private void copyEarly(PublishedFile file, Checkpoint checkpoint) {

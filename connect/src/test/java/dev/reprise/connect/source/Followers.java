@@ -145,6 +145,7 @@ final class Followers implements AutoCloseable {
                     null,
                     null,
                     null,
+                    null,
                     null))
             .toList();
     return this;
@@ -334,6 +335,7 @@ final class Followers implements AutoCloseable {
                 null,
                 null,
                 intake.snapshotLedger(epoch).join().orElseThrow(),
+                null,
                 null);
         closed = output;
         output = new ArrayList<>();

@@ -12,6 +12,7 @@ public final class BadLine extends RuntimeException {
   private final String path;
   private final String problem;
   private @Nullable String missingSchema;
+  private boolean lacksCells;
 
   public BadLine(String message) {
     this("", message);
@@ -38,6 +39,17 @@ public final class BadLine extends RuntimeException {
   /** The id that the registry lacks, if that is the problem. */
   public @Nullable String missingSchema() {
     return missingSchema;
+  }
+
+  /** For a row of CSV that has too few cells. */
+  public static BadLine lackingCells(String message) {
+    var bad = new BadLine(message);
+    bad.lacksCells = true;
+    return bad;
+  }
+
+  public boolean lacksCells() {
+    return lacksCells;
   }
 
   public static BadLine missing() {

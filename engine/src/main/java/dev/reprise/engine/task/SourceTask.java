@@ -27,8 +27,10 @@ import dev.reprise.formats.decoding.RecordLines;
 import dev.reprise.formats.decoding.SourceDecoder;
 import dev.reprise.formats.skeleton.LinePacker;
 import dev.reprise.formats.skeleton.SkeletonLearner;
+import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.ShortRows;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +67,8 @@ public final class SourceTask implements Task {
   private final boolean scripted;
 
   private final boolean explainsLines;
+  private final boolean readsCsv;
+  private @Nullable ShortRows shortRows;
   private final long watermarkDelay;
   private final @Nullable FutureTimes futureTimes;
   private final boolean anotherMayBeAhead;
@@ -100,6 +104,7 @@ public final class SourceTask implements Task {
     this.outbox = chain.outbox;
     this.decoder = decoder(source, dataflow, operator, start);
     this.explainsLines = start.follows(Rule.DECODING) && operator.encoding() == null;
+    this.readsCsv = operator.encoding() instanceof Encoding.Csv;
     var eventTime = source.eventTime();
     this.timed = eventTime != null;
     this.scripted = Scripted.class.isAssignableFrom(dataflow.definedBy());
@@ -272,12 +277,29 @@ public final class SourceTask implements Task {
         reached = Math.max(reached, allowed);
         sawATime |= !scripted || allowed + watermarkDelay != 0;
       }
+      if (readsCsv && decoder.tookShortRow()) {
+        countShortRow(name, start, line);
+      }
       if (outbox.trace().on()) {
         outbox.trace().endLine();
       }
       outbox.endEvent();
     }
     return reached;
+  }
+
+  private void countShortRow(String partition, int start, long line) {
+    if (shortRows != null) {
+      shortRows = new ShortRows(shortRows.count() + 1, shortRows.first());
+      return;
+    }
+    var found = SetAside.Found.read(line, new ByteReader().reset(in.array(), start, in.position()));
+    shortRows = new ShortRows(1, found.placeIn(partition) + " of " + operator.name());
+  }
+
+  /** Those that it has filled up since it was opened, or null if there are none. */
+  public @Nullable ShortRows shortRows() {
+    return shortRows;
   }
 
   /** A partition that came after the submission goes on from where the others are. */
@@ -388,12 +410,9 @@ public final class SourceTask implements Task {
     SetAside.Found found = SetAside.Found.read(line, rest);
     Bytes value = found.value();
     return new EventFailed(
-        "%s %s %d: %s"
-            .formatted(
-                partition,
-                found.isOffset() ? "offset" : "line",
-                found.position(),
-                new String(value.array(), value.from(), value.length(), UTF_8)),
+        found.placeIn(partition)
+            + ": "
+            + new String(value.array(), value.from(), value.length(), UTF_8),
         chunk.part(start, line, new Bytes(rest.array(), start, rest.position())),
         null,
         explainsLines && !found.isOffset() ? RecordLines.explained(thrown, value) : thrown);

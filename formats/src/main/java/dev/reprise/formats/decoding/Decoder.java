@@ -20,7 +20,12 @@ public interface Decoder<T> {
    */
   @Nullable T decode(Bytes bytes);
 
-  /** Likewise, for bytes that came as a line of text rather than as a message. */
+  /** Whether it has filled up a row of CSV that lacked cells, since it was last asked. */
+  default boolean tookShortRow() {
+    return false;
+  }
+
+  /** As {@link #decode}, for bytes that came as a line of text rather than as a message. */
   default @Nullable T decodeLine(Bytes bytes) {
     return decode(bytes);
   }

@@ -33,6 +33,11 @@ final class MessageDecoder<V, T> implements Decoder<T> {
   }
 
   @Override
+  public boolean tookShortRow() {
+    return values.tookShortRow();
+  }
+
+  @Override
   public boolean takesIdFromHeader() {
     return values.takesIdFromHeader();
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes one task's lines, a read at a time, and packs them for its log on the way. */
 public final class SourceDecoder<T> {
   private final LinePacker packer;
+  private final Decoder<T> decoder;
   private final RecordLines<T> any;
   private final LineReader<T> plain;
   private @Nullable SkeletonReader<?> json;
@@ -33,7 +34,7 @@ public final class SourceDecoder<T> {
       Function<Class<?>, SkeletonLearner> learner,
       Decoders others) {
     packer = new LinePacker(format);
-    Decoder<T> decoder =
+    decoder =
         !Rule.FOREIGN_FIELDS.isIn(rules)
             ? others.withJson(format, type, it -> JsonLines.reader(it, rules))
             : others.withJson(
@@ -76,6 +77,11 @@ public final class SourceDecoder<T> {
   /** Reads a line for which {@link RecordLines#mayBeWrapped} is false, and may be quicker. */
   public LineReader<T> plain() {
     return plain;
+  }
+
+  /** See {@link Decoder#tookShortRow}. */
+  public boolean tookShortRow() {
+    return decoder.tookShortRow();
   }
 
   public LinePacker packer() {

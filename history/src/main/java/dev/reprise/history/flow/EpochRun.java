@@ -65,6 +65,7 @@ record EpochRun(
             null,
             idleUpTo,
             null,
+            null,
             null));
   }
 

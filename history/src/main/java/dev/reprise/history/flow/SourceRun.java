@@ -320,7 +320,8 @@ final class SourceRun extends TaskRun {
             was.forgotten(),
             null,
             was.ledger(),
-            was.coordinator()));
+            was.coordinator(),
+            null));
   }
 
   @Override

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     results
  * @param ledger all that was read of a followed folder. Releases up to 0.4.0 kept none
  * @param coordinator the state of a source's coordinator, in its first task
+ * @param shortRows those that a source has filled up. The first task counts those of its operator's
+ *     earlier attempts too
  */
 public record TaskSnapshot(
     String operator,
@@ -48,7 +50,8 @@ public record TaskSnapshot(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<StoredObject> forgotten,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long idleUpTo,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LedgerSnapshot ledger,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CoordinatorState coordinator) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CoordinatorState coordinator,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShortRows shortRows) {
   public TaskSnapshot {
     deleted = deleted == null ? List.of() : deleted;
     readAgain = readAgain == null ? List.of() : readAgain;
@@ -68,7 +71,7 @@ public record TaskSnapshot(
       boolean drained) {
     this(
         operator, index, watermark, positions, runs, staged, events, late, drained, null, null,
-        null, 0, null, null, null, null);
+        null, 0, null, null, null, null, null);
   }
 
   @Override
@@ -114,7 +117,8 @@ public record TaskSnapshot(
         forgotten,
         idleUpTo,
         ledger,
-        coordinator);
+        coordinator,
+        shortRows);
   }
 
   /** The same, with its staged output in one of so many shares. */
@@ -140,7 +144,8 @@ public record TaskSnapshot(
         forgotten,
         idleUpTo,
         ledger,
-        coordinator);
+        coordinator,
+        shortRows);
   }
 
   public TaskSnapshot withRuns(List<Run> others) {
@@ -161,7 +166,8 @@ public record TaskSnapshot(
         forgotten,
         idleUpTo,
         ledger,
-        coordinator);
+        coordinator,
+        shortRows);
   }
 
   /** The same state in copies of its objects, as of an epoch in which the task did nothing. */
@@ -183,7 +189,8 @@ public record TaskSnapshot(
         forgotten().stream().map(copy).toList(),
         null,
         ledger == null ? null : ledger.in(copy),
-        coordinator);
+        coordinator,
+        null);
   }
 
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */

@@ -1,0 +1,32 @@
+package dev.reprise.store.manifest;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of CSV that lacked cells, and were filled up with NULLs. Such a row may be a title.
+ *
+ * @param first where the first of them is, such as {@code a.csv line 1 of sales}
+ */
+public record ShortRows(long count, String first) {
+  /** The feature level from which snapshots have them. */
+  public static final int SINCE_LEVEL = 7;
+
+  /** Null if there are none. */
+  public static @Nullable ShortRows in(List<TaskSnapshot> snapshots) {
+    return snapshots.stream()
+        .map(TaskSnapshot::shortRows)
+        .filter(Objects::nonNull)
+        .reduce(ShortRows::sum)
+        .orElse(null);
+  }
+
+  /** Null stands for none. */
+  public static @Nullable ShortRows sum(@Nullable ShortRows earlier, @Nullable ShortRows later) {
+    if (earlier == null || later == null) {
+      return earlier == null ? later : earlier;
+    }
+    return new ShortRows(earlier.count + later.count, earlier.first);
+  }
+}
