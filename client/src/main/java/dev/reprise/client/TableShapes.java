@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableShapes(GivenUrls says, @Nullable Submission running) {
   /** The compiled code misreads an input without these. */
-  private static final Set<String> NEEDED = Set.of("partitions", "place", "serial", "text");
+  private static final Set<String> NEEDED =
+      Set.of("partitions", "place", "serial", "text", "bytes");
 
   private static final Set<String> OF_ANY_CONNECTOR = Set.of("idle", "after", "continues");
   private static final Set<String> OF_ITS_CONNECTOR =

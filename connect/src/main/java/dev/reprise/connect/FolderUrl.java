@@ -64,6 +64,7 @@ public record FolderUrl(String folder, boolean follow) {
         options.take("format", "\\w+", "a name such as parquet"),
         takeNames(options, "columns"),
         Objects.requireNonNullElse(takeNames(options, "text"), Set.of()),
+        Objects.requireNonNullElse(takeNames(options, "bytes"), Set.of()),
         "true".equals(options.take("ordered", "true|false", "true or false")),
         "true".equals(options.take("serial", "true|false", "true or false")),
         options.take("partitions", "headers", "headers") != null);

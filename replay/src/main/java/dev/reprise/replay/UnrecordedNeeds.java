@@ -74,6 +74,7 @@ public final class UnrecordedNeeds {
                 && is.neededHeader(input) == null
                 && !is.needsPartitions(input)
                 && is.textColumns(input).isEmpty()
+                && is.byteColumns(input).isEmpty()
                 && is.neededColumns(input).isEmpty())) {
           return;
         }
@@ -86,6 +87,7 @@ public final class UnrecordedNeeds {
         columns = new ArrayList<>(is.neededColumns(input));
         columns.removeAll(was.neededColumns(input));
         newTexts = is.textColumnsBeyond(was, input);
+        refuseTextAsBytes(input, was, is);
         partitions = is.needsPartitions(input) && !was.needsPartitions(input);
       } else if (!newTexts.isEmpty()
           && frame instanceof Step step
@@ -109,6 +111,17 @@ public final class UnrecordedNeeds {
         throw new CannotVerify(
             "this script uses metadata of %s that production did not use, and so did not record. Deploy it, and judge it on later captures"
                 .formatted(input));
+      }
+    }
+  }
+
+  private static void refuseTextAsBytes(String input, Dataflow was, Dataflow is)
+      throws CannotVerify {
+    for (String path : is.byteColumns(input)) {
+      if (was.textColumns(input).contains(path)) {
+        throw new CannotVerify(
+            "this script asks for the column %s of %s as bytes, and production recorded it as text. Deploy it, and judge it on later captures"
+                .formatted(path, input));
       }
     }
   }

@@ -25,7 +25,10 @@ public enum PlanRule {
       2, "a time is cut to its column's digits as it is read, where it used to keep more"),
   /** It names the columns in the stored plan, which release 0.6.0 would not heed. */
   CSV_HEADERS(
-      2, "a CSV file's header is passed over with any title above it, where they used to be rows");
+      2, "a CSV file's header is passed over with any title above it, where they used to be rows"),
+  /** It names the columns in the folder's URL, which release 0.6.0 would refuse. */
+  PARQUET_BYTES(
+      2, "a BYTES column gets the UTF-8 of Parquet's text, which used to be decoded as Base64");
 
   /** The plan version of every script that release 0.6.0 or earlier compiled. */
   public static final int FIRST = 1;

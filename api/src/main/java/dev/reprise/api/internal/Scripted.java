@@ -117,6 +117,11 @@ public interface Scripted {
     return null;
   }
 
+  /** By input, the paths of the columns that it asks for as bytes, even if a file has text. */
+  default Map<String, List<String>> byteColumns() {
+    return Map.of();
+  }
+
   /** By input, the paths of the columns that it asks its table for. No others are recorded. */
   default Map<String, List<String>> neededColumns() {
     return Map.of();

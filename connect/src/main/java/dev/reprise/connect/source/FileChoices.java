@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param format {@code format=NAME}: a plug-in's format, whatever the files are called
  * @param columns {@code columns=A,B}: those to read of such files, or null for all
  * @param text {@code text=A,B.C}: their fields that are text, even if stored as bytes or JSON
+ * @param bytes {@code bytes=A,B.C}: their fields that are bytes, even if stored as text or JSON
  * @param ordered {@code ordered=true}: the records follow time if files are taken by name
  * @param serial {@code serial=true}: one task reads all files in order of name, even if followed
  * @param headers {@code partitions=headers}: other files' records are messages, with a header for
@@ -22,6 +23,7 @@ public record FileChoices(
     @Nullable String format,
     @Nullable Set<String> columns,
     Set<String> text,
+    Set<String> bytes,
     boolean ordered,
     boolean serial,
     boolean headers) {
@@ -35,6 +37,7 @@ public record FileChoices(
           },
           null,
           null,
+          Set.of(),
           Set.of(),
           false,
           false,

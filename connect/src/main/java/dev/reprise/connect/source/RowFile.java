@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +44,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
   private long version;
 
   private boolean readSince;
-  private TextFields texts = TextFields.of(List.of(), Set.of());
+  private TextFields texts = TextFields.of(List.of(), FileChoices.NONE);
   private FileFormat.@Nullable Reader reader;
   private RowSchema schema = new RowSchema(List.of(), List.of());
 
@@ -137,7 +136,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
     }
     end = end != null ? end : endNow();
     FileFormat.Reader opened = source.rowFormat().reader(this, source.choices::wants, rows);
-    texts = TextFields.of(opened.schema().columns(), source.choices.text());
+    texts = TextFields.of(opened.schema().columns(), source.choices);
     List<Field> columns = new ArrayList<>(texts.type().parts());
     PartitionPath.valuesIn(name)
         .forEach((column, value) -> {

@@ -13,13 +13,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes text of the named fields within a value, if a file stores them as bytes or as JSON.
+ * Makes text or bytes of the fields within a value that were chosen as such, if a file stores them
+ * as the other or as JSON.
  *
  * @param type the value's type afterwards
  * @param change null if the value stays as it is
@@ -29,19 +29,22 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
   private static final String NO_TEXT = "{\"bytes\":\"not UTF-8\"}";
 
   /** A path has dots between the names of rows' fields, and nothing for a list or a map. */
-  static TextFields of(List<Field> columns, Set<String> paths) {
-    return of(new RowSchema.Type(TypeName.ROW, 0, 0, columns), "", paths);
+  static TextFields of(List<Field> columns, FileChoices choices) {
+    return of(new RowSchema.Type(TypeName.ROW, 0, 0, columns), "", choices);
   }
 
   @Nullable Object apply(@Nullable Object value) {
     return value == null || change == null ? value : change.apply(value);
   }
 
-  private static TextFields of(RowSchema.Type type, String path, Set<String> paths) {
-    if (type.name() == TypeName.BYTES && paths.contains(path)) {
+  private static TextFields of(RowSchema.Type type, String path, FileChoices choices) {
+    if (type.name() == TypeName.BYTES && choices.text().contains(path)) {
       return new TextFields(RowSchema.Type.of(TypeName.JSON), it -> json((byte[]) it));
-    } else if (type.name() == TypeName.JSON && paths.contains(path)) {
+    } else if (type.name() == TypeName.JSON && choices.text().contains(path)) {
       return new TextFields(RowSchema.Type.of(TypeName.STRING), null);
+    } else if ((type.name() == TypeName.STRING || type.name() == TypeName.JSON)
+        && choices.bytes().contains(path)) {
+      return new TextFields(RowSchema.Type.of(TypeName.BYTES), it -> it.toString().getBytes(UTF_8));
     }
     List<TextFields> parts = new ArrayList<>();
     List<Field> fields = new ArrayList<>();
@@ -52,8 +55,8 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
               : path.isEmpty() ? field.name() : path + "." + field.name();
       parts.add(
           type.name() == TypeName.MAP && parts.isEmpty()
-              ? ofKeys(field.type(), paths.contains(path + ".key"))
-              : of(field.type(), inner, paths));
+              ? ofKeys(field.type(), choices.text().contains(path + ".key"))
+              : of(field.type(), inner, choices));
       fields.add(new Field(field.name(), parts.getLast().type, field.nullable()));
     }
     return new TextFields(

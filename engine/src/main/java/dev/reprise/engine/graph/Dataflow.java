@@ -247,6 +247,11 @@ public final class Dataflow {
     return textColumns(input).stream().filter(it -> !known.contains(it)).toList();
   }
 
+  /** As {@link Scripted#byteColumns}. */
+  public List<String> byteColumns(String input) {
+    return script == null ? List.of() : script.byteColumns().getOrDefault(input, List.of());
+  }
+
   public boolean hasLookups() {
     return !lookupTypes.isEmpty();
   }

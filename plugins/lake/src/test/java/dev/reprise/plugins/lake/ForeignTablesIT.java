@@ -36,6 +36,20 @@ class ForeignTablesIT {
   }
 
   @Test
+  void textIsNotTakenForBase64() throws Exception {
+    DuckDb.run(
+        "COPY (SELECT 'AB12CD34' s, {'code': 'Köln'} r, MAP {'k': ['YQ==']} m, '[1]'::JSON j) TO '%s/a.parquet'"
+            .formatted(Files.createDirectory(dir.resolve("t"))));
+
+    assertThat(
+            select(
+                "CAST(s AS STRING), CAST(t.r.code AS STRING), CAST(m['k'][1] AS STRING), CAST(j AS"
+                    + " STRING)",
+                "s BYTES, r ROW<code BYTES>, m MAP<STRING, ARRAY<BYTES>>, j BYTES"))
+        .containsExactly("[AB12CD34, Köln, YQ==, [1]]");
+  }
+
+  @Test
   void aFieldThatIsReadMayBeAbsentButNotSpeltInAnotherCase() throws Exception {
     DuckDb.run(
         "COPY (SELECT {'zipCode': 1, 'n': 2} r, MAP {'k': [{'Id': 3}]} m) TO '%s/a.parquet'"

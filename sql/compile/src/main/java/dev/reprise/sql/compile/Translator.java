@@ -546,8 +546,9 @@ final class Translator implements Translation {
         it -> it.replace("\\,", ",").replace("%26", "&").replace("%25", "%"));
   }
 
-  private List<String> textColumns() {
-    return columnsInUrls("[?&]format=parquet.*&text=([^&]+)", it -> URLDecoder.decode(it, UTF_8));
+  private List<String> parquetColumns(String option) {
+    return columnsInUrls(
+        "[?&]format=parquet.*&" + option + "=([^&]+)", it -> URLDecoder.decode(it, UTF_8));
   }
 
   private List<String> partitionedInputs() {
@@ -646,6 +647,10 @@ final class Translator implements Translation {
         return Map.ofEntries(%s);
       }
 
+      public Map<String, List<String>> byteColumns() {
+        return Map.ofEntries(%s);
+      }
+
       public Set<String> partitionedInputs() {
         return Set.of(%s);
       }
@@ -671,7 +676,8 @@ final class Translator implements Translation {
             JavaSource.list(settledAtBarriers),
             JavaSource.list(askOnlyWhetherLate),
             JavaSource.list(neededColumns()),
-            JavaSource.list(textColumns()),
+            JavaSource.list(parquetColumns("text")),
+            JavaSource.list(parquetColumns("bytes")),
             JavaSource.list(partitionedInputs()),
             JavaSource.list(neededHeaders()),
             JavaSource.list(List.copyOf(upsertedOutputs)),

@@ -3,6 +3,7 @@ package dev.reprise.sql.compile.tables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
@@ -12,8 +13,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** The connector {@code filesystem}. */
 final class FolderTables implements TableConnector {
@@ -73,21 +77,30 @@ final class FolderTables implements TableConnector {
     if (options.flag("source.ordered")) {
       query.put("ordered", "true");
     }
-    String texts = "";
+    String fields = "";
     if (isParquet(options)) {
       options.oneOf("parquet.utc-timezone", "true");
       options.ignore(
           "parquet.compression", "parquet.write.int64.timestamp", "parquet.timestamp.time.unit");
       query.put("format", "parquet");
-      texts =
-          table.stored().stream()
-              .flatMap(it -> ParquetReading.texts(it.name().text(), it.type()))
-              .map(it -> URLEncoder.encode(it, UTF_8).replace("+", "%20"))
-              .collect(joining(","));
+      fields = fields("text", table, SqlTypeUtil::isCharacter);
+      if (settings.follows(PlanRule.PARQUET_BYTES)) {
+        fields += fields("bytes", table, SqlTypeUtil::isBinary);
+      }
     } else if (!table.partitionColumns().isEmpty()) {
       query.put("partitions", "headers");
     }
-    return TableUrls.withQuery(folder(options), query) + (texts.isEmpty() ? "" : "&text=" + texts);
+    return TableUrls.withQuery(folder(options), query) + fields;
+  }
+
+  /** The option that names a table's fields of a kind, after an ampersand, or nothing. */
+  private static String fields(String option, Table table, Predicate<RelDataType> kind) {
+    String paths =
+        table.stored().stream()
+            .flatMap(it -> ParquetReading.paths(it.name().text(), it.type(), kind))
+            .map(it -> URLEncoder.encode(it, UTF_8).replace("+", "%20"))
+            .collect(joining(","));
+    return paths.isEmpty() ? "" : "&" + option + "=" + paths;
   }
 
   /** Only Parquet's and partitioned files roll. Others appear as each epoch commits. */

@@ -69,16 +69,20 @@ record ParquetReading(RowTableFormat rows, Translation translation) implements T
             .toList());
   }
 
-  /** The fields of text within a column, as a folder's option {@code text} names them. */
-  static Stream<String> texts(String path, RelDataType type) {
+  /**
+   * The fields of a kind within a column, as a folder's options {@code text} and {@code bytes} name
+   * them.
+   */
+  static Stream<String> paths(String path, RelDataType type, Predicate<RelDataType> kind) {
     List<RelDataType> parts = SqlTypes.parts(type);
     return switch (type.getSqlTypeName()) {
-      case CHAR, VARCHAR -> Stream.of(path);
-      case ROW -> Field.of(type).stream().flatMap(it -> texts(path + "." + it.name(), it.type()));
-      case ARRAY -> texts(path, parts.getLast());
+      case ROW ->
+          Field.of(type).stream().flatMap(it -> paths(path + "." + it.name(), it.type(), kind));
+      case ARRAY -> paths(path, parts.getLast(), kind);
       case MAP ->
-          Stream.concat(texts(path + ".key", parts.getFirst()), texts(path, parts.getLast()));
-      default -> Stream.empty();
+          Stream.concat(
+              paths(path + ".key", parts.getFirst(), kind), paths(path, parts.getLast(), kind));
+      default -> kind.test(type) ? Stream.of(path) : Stream.empty();
     };
   }
 
