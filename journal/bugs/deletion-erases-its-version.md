@@ -1,12 +1,14 @@
-# A deletion erases its version in a temporal join (open)
+# A deletion erased its version in a temporal join
 
-**Found by** an independent check, by a model, as a lead. The case is `faults/known/sql/deletion-erases-its-version.sh`.
+**Found by** an independent check, by a model, as a lead. The case was `deletion-erases-its-version.sh`.
 
 **How it shows.** A row finds no version, though there was one at its time.
 
 **Cause.** If the table's watermark is on one of its own columns, a deletion carries its old row's time, and so replaces that version.
 
-**What was tried.** A rate of second 1 was deleted, and in a second run also made again at second 20. Orders came at seconds 1 and 12. Both runs gave these rows in the test kit.
+**Fix.** [A deletion now takes its partition's highest time](../times-in-a-temporal-join.md). `TemporalJoinsModelTest` checks that no merge of the inputs changes a result.
+
+**What was tried before.** A rate of second 1 was deleted, and in a second run also made again at second 20. Orders came at seconds 1 and 12. Both runs gave these rows in the test kit.
 
 | Rule in `TemporalJoins.asOf` | Second 1 | Second 12 | It is wrong if the rate was deleted |
 |---|---|---|---|

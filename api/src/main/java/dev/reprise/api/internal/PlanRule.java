@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * those alone need no rule, and reach a script when it is next compiled.
  */
 public enum PlanRule {
+  /** A temporal join whose table has its event time in a column, and not in metadata. */
+  DELETIONS_ARE_DATED(2, "a deletion in a temporal join no longer counts from its old row's time"),
+
+  /** A temporal join's results, whose records are 1 ms earlier than their column of time. */
+  NEWEST_ROW_IS_JOINED(2, "a temporal join gives a quiet input's newest row"),
+
   /** A folder of changes with a primary key. Each key's last change is kept, with its time. */
   TIMES_ORDER_FILES(2, "a change's time counts for more than the name of its file"),
 

@@ -71,6 +71,7 @@ final class Translator implements Translation {
   private final List<String> settledAtBarriers = new ArrayList<>();
   private final List<InsertPlan> inserts;
   private final EventTimeZones eventTimes = new EventTimeZones(this);
+  private final VersionTables versionTables = new VersionTables();
   private ScriptSettings settings;
 
   private record NamedReader(String name, TableReader reader) {}
@@ -87,6 +88,7 @@ final class Translator implements Translation {
     settings = inserts.getFirst().settings();
     source = new JavaSource(settings.planVersion());
     inserts.forEach(it -> findScans(it.query()));
+    inserts.forEach(versionTables::add);
     inserts.forEach(orderNeeds::add);
     for (InsertPlan insert : inserts) {
       settings = insert.settings();
@@ -497,6 +499,11 @@ final class Translator implements Translation {
     String name = operatorNames.beside(List.copyOf(frame.operators.keySet()).getLast(), kind);
     outline.addOrdering(name, frame.step.origin().place(), work, state);
     return JavaSource.quote(name);
+  }
+
+  @Override
+  public boolean holdsWatermarkBack(PlanStep step) {
+    return versionTables.holdsBack(step);
   }
 
   @Override

@@ -93,7 +93,8 @@ class LateRowsTest {
             "SELECT t.ms, v.ms FROM t LEFT JOIN versions FOR SYSTEM_TIME AS OF t.ts AS v ON t.k ="
                 + " v.k")) {
       send(test, "t", 50_000, 3000);
-      assertThat(send(test, "versions", 2999, 1000, 4000)).isEmpty();
+      // That is the table's watermark just before a version of 3000 would be late.
+      assertThat(send(test, "versions", 2998, 1000, 4000)).isEmpty();
       assertThat(send(test, "versions", 9000, 3000)).containsExactly("3000,3000");
       assertThat(send(test, "t", 50_000, 3500, 5000)).endsWith("3500,", "5000,4000");
     }

@@ -73,6 +73,9 @@ public interface Translation {
    */
   Set<Set<Integer>> orderedKeys();
 
+  /** Whether the step's watermark is 1 ms further back than its tables declare. */
+  boolean holdsWatermarkBack(PlanStep step);
+
   /** Names an operator that holds rows until the input of this table has ended. */
   String lookupOperator(Table table);
 

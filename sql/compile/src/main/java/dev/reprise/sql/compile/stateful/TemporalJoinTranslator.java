@@ -1,6 +1,8 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
@@ -44,16 +46,27 @@ final class TemporalJoinTranslator {
     if (key == null) {
       throw notVersioned();
     }
-    RowFlow right = versions(step.right(), key, t);
+    PlanStep table = withAllVersions(step.right());
+    UndatedDeletions undated = UndatedDeletions.in(table);
+    UndatedDeletions dating = t.settings().follows(PlanRule.DELETIONS_ARE_DATED) ? undated : null;
+    RowFlow all = versions(dating == null ? table : dating.unfiltered(), key, t);
     int rightTime =
-        Rex.range(0, right.row().fields().size()).stream()
-            .filter(it -> right.has(it, TimeRole.EVENT_TIME))
+        Rex.range(0, all.row().fields().size()).stream()
+            .filter(it -> all.has(it, TimeRole.EVENT_TIME))
             .findFirst()
             .orElseThrow(TemporalJoinTranslator::notVersioned);
-    if ((right.updates() && !right.upserts()) || hidesVersions(step.right())) {
+    if ((all.updates() && !all.upserts()) || hidesVersions(step.right())) {
       throw SqlRefused.unsupported(
           Place.UNKNOWN, "a filter on a versioned table, other than in the join's ON,");
     }
+    String name =
+        t.operator(
+            "join", "each key's latest version, and the rows that are ahead of the watermark");
+    RowFlow right =
+        dating == null
+            ? all
+            : t.flow(dating.row(all, t), dating.dated(all, rightTime, t))
+                .withRoles(all.roles(), null);
     JoinSides sides = new JoinSides(t, left, right, step.condition());
     sides.requireLikeTimes(step.time(), rightTime);
     List<JoinSides.Equality> keys =
@@ -71,6 +84,7 @@ final class TemporalJoinTranslator {
             .toList();
     long delay =
         Math.max(left.role(step.time()).delayMillis(), right.role(rightTime).delayMillis());
+    long lead = t.holdsWatermarkBack(table) ? 1 : 0;
     ResultRow result = sides.result(step.fields(), step.type(), false);
     String joined =
         "(a, b) -> { if (b == null || !(%s)) %s; return %s; }"
@@ -80,17 +94,18 @@ final class TemporalJoinTranslator {
                 result.inserted());
     return t.flow(
             result.type(),
-            "TemporalJoins.asOf(%s, %s, %s, %s, %s)"
+            "TemporalJoins.asOf(%s, %s, new TemporalJoins.Timing(%dL, %s), %s, %s, %s)"
                 .formatted(
-                    timed(sides.keyed(keys, true), left, step.time(), delay),
-                    timed(sides.keyed(keys, false), right, rightTime, delay),
-                    t.operator(
-                        "join",
-                        "each key's latest version, and the rows that are ahead of the watermark"),
+                    timed(sides.keyed(keys, true), left, step.time(), delay, false),
+                    timed(sides.keyed(keys, false), right, rightTime, delay, dating != null),
+                    lead,
+                    undated != null,
+                    name,
                     result.token(),
                     joined))
         .withRoles(
-            left.withArrivals(Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay == 0))),
+            left.withArrivals(
+                Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay + lead == 0))),
             null);
   }
 
@@ -105,7 +120,7 @@ final class TemporalJoinTranslator {
         || rank.order().size() != 1
         || !rank.order().getFirst().descending()
         || !rank.partition().containsAll(Rex.used(List.of(calc.condition())))) {
-      return t.upserts(withAllVersions(table), key);
+      return t.upserts(table, key);
     }
     List<RexNode> columns =
         PlanStep.concat(
@@ -167,13 +182,20 @@ final class TemporalJoinTranslator {
         .withRoles(roles, left.window());
   }
 
-  private static String timed(String keyed, RowFlow flow, int time, long delay) {
+  /** {@code dated} is whether a change lacks a time only if its partition has yet to have one. */
+  private static String timed(String keyed, RowFlow flow, int time, long delay, boolean dated) {
     String why =
         "a deletion in a versioned table has no time; for upsert-kafka, put the WATERMARK on a"
             + " column that is METADATA FROM 'timestamp'";
-    return "new TemporalJoins.Timed<>(%s, %s, r -> Micros.toMillis(Objects.requireNonNull(%s, %s)) + %dL)"
+    JavaValue micros = flow.row().get("r", time);
+    return "new TemporalJoins.Timed<>(%s, %s, r -> Micros.toMillis(%s) + %dL)"
         .formatted(
-            keyed, flow.row().token(), flow.row().get("r", time), JavaSource.quote(why), delay);
+            keyed,
+            flow.row().token(),
+            dated
+                ? "Objects.requireNonNullElse(%s, Long.MIN_VALUE)".formatted(micros)
+                : "Objects.requireNonNull(%s, %s)".formatted(micros, JavaSource.quote(why)),
+            delay);
   }
 
   private static SqlRefused notVersioned() {

@@ -111,7 +111,8 @@ public final class TableReader {
       micros = micros == null ? own : change.condition() + " ? " + own + " : " + micros;
     }
     return ".eventTime(r -> Micros.toMillis(%s), Duration.ofMillis(%sL))"
-        .formatted(micros, watermark.lag().toMillis());
+        .formatted(
+            micros, watermark.lag().toMillis() + (translation.holdsWatermarkBack(time) ? 1 : 0));
   }
 
   private boolean isTombstone(RecordSource.Change change) {

@@ -10,6 +10,8 @@ import dev.reprise.api.StateField;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +32,20 @@ public final class TemporalJoins {
   public record Timed<K, T>(KeyedFlow<K, T> records, Class<T> type, ToLongFunction<T> timeMillis) {}
 
   /**
+   * How a script's join goes by its times.
+   *
+   * @param leadMillis how long before its time a record may be joined, since the versions'
+   *     watermark is held back that far
+   * @param undatedDeletions whether a deletion's time is only the earliest that it can have. It
+   *     then comes after all of its key's versions, and one that arrives later overrides it
+   */
+  public record Timing(long leadMillis, boolean undatedDeletions) {}
+
+  /**
    * Gives each record with its key's latest version at or before its own time, once the watermark
    * has reached that time. A {@code Weighted} version of weight -1 deletes the key from its time
-   * on. A late record is counted, and is joined at once with the versions that are still kept.
+   * on. A late record or version is counted. Such a record is joined at once with the versions that
+   * are still kept.
    */
   public static <K, L, R, O> Flow<O> asOf(
       Timed<K, L> records,
@@ -40,6 +53,18 @@ public final class TemporalJoins {
       String name,
       Class<O> resultType,
       Result<L, R, O> result) {
+    return asOf(records, versions, new Timing(0, false), name, resultType, result);
+  }
+
+  /** A temporal join with a script's own {@link Timing}. */
+  public static <K, L, R, O> Flow<O> asOf(
+      Timed<K, L> records,
+      Timed<K, R> versions,
+      Timing timing,
+      String name,
+      Class<O> resultType,
+      Result<L, R, O> result) {
+    long lead = timing.leadMillis;
     TimeQueue<L> waiting = new TimeQueue<>("waiting", records.type());
     StateField<SortedMapState<Long, R>> history =
         StateField.sortedMap("versions", Long.class, versions.type());
@@ -65,14 +90,22 @@ public final class TemporalJoins {
                 }
                 case Either.Right<L, R>(R version) -> {
                   time = versions.timeMillis().applyAsLong(version);
+                  if (timing.undatedDeletions) {
+                    time = placeAmong(state.get(history), time, version);
+                  }
+                  if (time == TimeQueue.NEVER) {
+                    return;
+                  } else if (time - lead <= state.watermark()) {
+                    state.countLate();
+                  }
                   state.get(history).put(time, version);
                 }
               }
-              TimeQueue.wakeBy(time, state);
+              TimeQueue.wakeBy(time - lead, state);
             },
             (_, state, out) -> {
               state.remove();
-              long now = state.time();
+              long now = state.time() + lead;
               SortedMapState<Long, R> kept = state.get(history);
               for (L record = waiting.poll(state, now);
                   record != null;
@@ -86,11 +119,59 @@ public final class TemporalJoins {
                 kept.headMap(current.getKey(), Weights.of(current.getValue()) < 0).clear();
               }
               Map.Entry<Long, R> next = kept.higherEntry(now);
-              TimeQueue.wakeBy(
+              long due =
                   Math.min(
-                      waiting.firstTime(state), next == null ? TimeQueue.NEVER : next.getKey()),
-                  state);
+                      waiting.firstTime(state), next == null ? TimeQueue.NEVER : next.getKey());
+              if (due != TimeQueue.NEVER) {
+                TimeQueue.wakeBy(due - lead, state);
+              }
             });
+  }
+
+  /**
+   * Removes the undated deletions that a version overrides. Returns the time from which the change
+   * counts, or {@link TimeQueue#NEVER} if it deletes nothing.
+   */
+  private static <R> long placeAmong(SortedMapState<Long, R> history, long time, R change) {
+    if (Weights.of(change) < 0) {
+      Map.Entry<Long, R> last = history.lastEntry();
+      return last == null || Weights.of(last.getValue()) < 0
+          ? TimeQueue.NEVER
+          : Math.max(time, last.getKey() + 1);
+    }
+    for (Map.Entry<Long, R> later : history.tailMap(time, false)) {
+      if (Weights.of(later.getValue()) < 0) {
+        history.remove(later.getKey());
+      }
+    }
+    return time;
+  }
+
+  /**
+   * Gives each deletion the highest time that its partition has had, which no watermark has yet
+   * reached, however the partitions merge.
+   *
+   * @param changes keyed by their partitions
+   * @param timeOf a change's time, which a deletion may lack
+   * @param withTime makes a change's result with such a time, or null for none
+   */
+  public static <K, R, O> Flow<O> datingDeletions(
+      KeyedFlow<K, R> changes,
+      String name,
+      Function<R, @Nullable Long> timeOf,
+      Class<O> resultType,
+      BiFunction<R, @Nullable Long, @Nullable O> withTime) {
+    return changes.process(
+        name,
+        Long.class,
+        resultType,
+        (change, highest, out) -> {
+          Long own = timeOf.apply(change);
+          if (own != null && own > highest.orElse(Long.MIN_VALUE)) {
+            highest.set(own);
+          }
+          Weights.emit(out, withTime.apply(change, Weights.of(change) < 0 ? highest.get() : own));
+        });
   }
 
   /**

@@ -1,0 +1,133 @@
+package dev.reprise.sql.compile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Message;
+import dev.reprise.junit.TestPipeline;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code -Dchanges.seeds=N} tries more histories. */
+class TemporalJoinsModelTest {
+  private static final int KEYS = 6;
+  private static final int DELETED = -1;
+  private static final String TABLES =
+      """
+      CREATE TABLE orders (k INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts)
+        WITH ('connector' = 'url', 'url' = 'own://orders', 'format' = 'json');
+      CREATE TABLE rates (k INT PRIMARY KEY NOT ENFORCED, v INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3),
+          WATERMARK FOR ts AS ts - INTERVAL '0.00%d' SECOND)
+        WITH ('connector' = 'kafka', 'topic' = 'rates', 'properties.group.id' = 'g',
+          'properties.bootstrap.servers' = 'broker:9092', 'format' = 'debezium-json');
+      CREATE VIEW most AS SELECT * FROM rates WHERE k > 0;
+      SELECT o.k, o.ms, r.v FROM orders o LEFT JOIN %s FOR SYSTEM_TIME AS OF o.ts r ON o.k = r.k
+      """;
+
+  private record Rate(int v, long ms) {}
+
+  private final List<Queue<String>> lines = new ArrayList<>();
+
+  /** The rates lie in two partitions. Times often tie, and a deletion may have only its key. */
+  @ParameterizedTest
+  @CsvSource({"0, rates", "3, rates", "0, most"})
+  void noMergeOfTheInputsChangesAResult(int lag, String table) {
+    SqlScript script = SqlScript.of(TABLES.formatted(lag, table));
+    for (int seed = 0; seed < Integer.getInteger("changes.seeds", 10); seed++) {
+      var random = new Random(seed);
+      lines.clear();
+      Map<Integer, TreeMap<Long, Integer>> versions = new HashMap<>();
+      lines.add(rates(0, lag, versions, random));
+      lines.add(rates(1, lag, versions, random));
+      lines.add(new ArrayDeque<>());
+      List<String> expected = new ArrayList<>();
+      for (long ms = 1; ms < 70; ms += random.nextInt(3) / 2) {
+        int k = random.nextInt(KEYS);
+        lines.getLast().add("{\"k\":%d,\"ms\":%d}".formatted(k, ms));
+        var version = versions.getOrDefault(k, new TreeMap<>()).floorEntry(ms);
+        boolean none =
+            version == null || version.getValue() == DELETED || (k == 0 && table.equals("most"));
+        expected.add("[%d, %d, %s]".formatted(k, ms, none ? null : version.getValue()));
+      }
+      try (var test = TestPipeline.of(script).partitions("rates", 2).seed(seed)) {
+        while (!lines.stream().allMatch(Queue::isEmpty)) {
+          int from = random.nextInt(3);
+          for (int i = random.nextInt(20); i >= 0 && !lines.get(from).isEmpty(); i--) {
+            var line = Message.of(lines.get(from).remove().getBytes(UTF_8));
+            test.send(from == 2 ? "orders" : "rates", from % 2, List.of(line)).run();
+          }
+        }
+        assertThat(ScriptCasesTest.folded(test.finish().lines("result")))
+            .as("seed %d", seed)
+            .containsExactlyInAnyOrderElementsOf(expected);
+      }
+    }
+  }
+
+  /** One partition's changes, whose effects it adds to each key's {@code versions}. */
+  private static Queue<String> rates(
+      int partition, int lag, Map<Integer, TreeMap<Long, Integer>> versions, Random random) {
+    Queue<String> changes = new ArrayDeque<>();
+    Map<Integer, Rate> rows = new HashMap<>();
+    long highest = lag;
+    for (int v = 0; v < 100; v++) {
+      int k = 2 * random.nextInt(KEYS / 2) + partition;
+      TreeMap<Long, Integer> history = versions.computeIfAbsent(k, _ -> new TreeMap<>());
+      Rate old = rows.remove(k);
+      if (old != null && random.nextInt(3) == 0) {
+        history.put(Math.max(highest, history.lastKey() + 1), DELETED);
+        changes.add(
+            "{\"op\":\"d\",\"before\":%s}"
+                .formatted(random.nextBoolean() ? json(k, old) : "{\"k\":" + k + "}"));
+        continue;
+      }
+      var rate = new Rate(v, highest + random.nextInt(lag + 3) - lag);
+      highest = changes.isEmpty() ? rate.ms : Math.max(highest, rate.ms);
+      rows.put(k, rate);
+      history.tailMap(rate.ms).values().removeIf(it -> it == DELETED);
+      history.put(rate.ms, v);
+      changes.add("{\"op\":\"c\",\"after\":%s}".formatted(json(k, rate)));
+    }
+    return changes;
+  }
+
+  private static String json(int k, Rate rate) {
+    return "{\"k\":%d,\"v\":%d,\"ms\":%d}".formatted(k, rate.v, rate.ms);
+  }
+
+  @Test
+  void theNewestRowWaitsOnlyWhileAVersionOfItsTimeCanCome() {
+    String created = "{\"op\":\"c\",\"after\":%s}";
+    try (var test = TestPipeline.of(SqlScript.of(TABLES.formatted(0, "rates")))) {
+      test.sendLines("orders", "{\"k\":1,\"ms\":10}").run();
+      test.sendLines("rates", created.formatted(json(2, new Rate(5, 10))));
+      assertThat(test.lines("result")).isEmpty();
+      test.sendLines("rates", created.formatted(json(1, new Rate(6, 10))));
+      test.sendLines("rates", created.formatted(json(2, new Rate(7, 11))));
+      assertThat(test.lines("result")).containsExactly("+I[1, 10, 6]");
+      test.sendLines("orders", "{\"k\":2,\"ms\":10}");
+      assertThat(test.lines("result")).containsExactly("+I[1, 10, 6]", "+I[2, 10, 5]");
+    }
+  }
+
+  @Test
+  void aScriptOfTheFirstPlanKeepsADeletedVersionAndCanMoveOn() {
+    String script = TABLES.formatted(3, "rates");
+    String rate = json(1, new Rate(5, 10));
+    try (var test = TestPipeline.of(SqlScript.of(script, 1))) {
+      test.sendLines("rates", "{\"op\":\"c\",\"after\":%s}".formatted(rate));
+      test.sendLines("rates", "{\"op\":\"d\",\"before\":%s}".formatted(rate));
+      test.sendLines("orders", "{\"k\":1,\"ms\":10}").run().upgrade(SqlScript.of(script, 2));
+      assertThat(test.finish().lines("result")).containsExactly("+I[1, 10, 5]");
+    }
+  }
+}
