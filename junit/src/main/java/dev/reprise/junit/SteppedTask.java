@@ -116,6 +116,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
       outbox.checkNoneStrayed();
     }
     ship(outbox);
+    stepper.events += outbox.events();
     if (outbox.events() > 0 && stepper.random.nextInt(++busySteps) < EAGER_RESTORES) {
       restore();
       epoch++;

@@ -44,6 +44,9 @@ final class Stepper implements AutoCloseable {
   final Store store = new MemoryStore();
   Plan plan;
 
+  /** How many records and timers all tasks have handled. */
+  long events;
+
   private final Map<String, Integer> partitions;
   private final int parallelism;
   private Supplier<PipelineDefinition> code;

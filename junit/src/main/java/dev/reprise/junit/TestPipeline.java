@@ -202,6 +202,11 @@ public final class TestPipeline implements AutoCloseable {
     return run().stepper().output(name).lines();
   }
 
+  /** Handles all that is queued, and counts the records and timers that all tasks have handled. */
+  public long events() {
+    return run().stepper().events;
+  }
+
   private Stepper stepper() {
     if (stepper == null) {
       stepper = new Stepper(code, parameters, partitions, parallelism, seed, outside.seeded(seed));
