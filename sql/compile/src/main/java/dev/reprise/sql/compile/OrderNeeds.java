@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.sql.plan.InsertPlan;
 import dev.reprise.sql.plan.catalog.Table;
-import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Repeatable;
 import dev.reprise.sql.plan.steps.UniqueKey;
@@ -13,8 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -85,37 +82,5 @@ final class OrderNeeds {
     return keys.stream()
         .map(key -> key.stream().map(source).filter(it -> it >= 0).collect(toSet()))
         .toList();
-  }
-
-  /**
-   * Whether any result goes by the order of a step's rows, however far on. It then can't send them
-   * again.
-   */
-  static boolean reach(InsertPlan insert, Predicate<PlanStep> wanted) {
-    Table table = insert.target();
-    var key =
-        new TreeSet<>(
-            table.primaryKey().stream()
-                .map(it -> table.written().indexOf(table.stored().get(it)))
-                .toList());
-    return reach(
-        insert.query(), !key.isEmpty() && !key.equals(UniqueKey.of(insert.query())), wanted);
-  }
-
-  private static boolean reach(PlanStep step, boolean needed, Predicate<PlanStep> wanted) {
-    List<PlanStep.Call> calls =
-        switch (step) {
-          case PlanStep.Aggregate it -> it.calls();
-          case PlanStep.WindowAggregate it -> it.calls();
-          default -> List.of();
-        };
-    boolean beneath =
-        needed
-            || calls.stream()
-                .anyMatch(it ->
-                    it.operator() instanceof UserAggregate
-                        || it.function().matches("(FIRST|LAST)_VALUE|LISTAGG|ARRAY_AGG"));
-    return (needed && wanted.test(step))
-        || step.inputs().stream().anyMatch(it -> reach(it, beneath, wanted));
   }
 }

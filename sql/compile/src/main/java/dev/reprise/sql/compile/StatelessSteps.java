@@ -8,6 +8,7 @@ import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.NestedCode;
 import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.DatedCode;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
@@ -98,10 +99,11 @@ record StatelessSteps(Translation translation) {
       }
     }
     RowClass row = translation.source().record(fields, in.updates());
+    String rows = steady(in, PlanStep.concat(calc.values(), List.of(calc.condition())));
     String kept =
         calc.condition().isAlwaysTrue()
-            ? in.variable()
-            : "%s.filter(r -> %s)".formatted(in, expressions.isTrue(calc.condition()));
+            ? rows
+            : "%s.filter(r -> %s)".formatted(rows, expressions.isTrue(calc.condition()));
     List<JavaValue> fitted =
         IntStream.range(0, values.size())
             .mapToObj(i -> inClassOf(values.get(i), fields.get(i)))
@@ -113,9 +115,20 @@ record StatelessSteps(Translation translation) {
             same
                 ? kept
                 : "%s.map(%s, r -> %s)"
-                    .formatted(kept, row.token(), row.create(fitted, in.row().weight("r"))))
+                    .formatted(
+                        kept,
+                        DatedCode.token(row, in.dated()),
+                        DatedCode.derived(row, in.dated(), fitted, in)))
         .withRoles(roles, in.window())
-        .asUpserts(in.upserts());
+        .asUpserts(in.upserts())
+        .asDated(in.dated());
+  }
+
+  /** The code of a flow for some expressions. A renewal must give what its row gave, or go. */
+  private static String steady(RowFlow in, List<RexNode> expressions) {
+    return in.dated() && expressions.stream().anyMatch(it -> Rex.varying(it).isPresent())
+        ? DatedCode.withoutRenewals(in)
+        : in.variable();
   }
 
   /** Rows whose fields differ only in name have one type to Calcite, but are different records. */
@@ -175,6 +188,7 @@ record StatelessSteps(Translation translation) {
     RowClass row = translation.source().record(fields, inputs.stream().anyMatch(RowFlow::updates));
     Map<Integer, TimeRole> roles = new TreeMap<>(inputs.getFirst().roles());
     WindowSpec window = inputs.getFirst().window();
+    boolean dated = inputs.stream().anyMatch(RowFlow::dated);
     RowFlow merged = null;
     for (RowFlow in : inputs) {
       for (int column : all) {
@@ -186,15 +200,17 @@ record StatelessSteps(Translation translation) {
           "%s.map(%s, r -> %s)"
               .formatted(
                   in,
-                  row.token(),
-                  row.create(
+                  DatedCode.token(row, dated),
+                  DatedCode.derived(
+                      row,
+                      dated,
                       all.stream()
                           .map(i -> inClassOf(in.row().get("r", i), fields.get(i)))
                           .toList(),
-                      in.row().weight("r")));
+                      in));
       merged = translation.flow(row, merged == null ? mapped : merged + ".union(" + mapped + ")");
     }
-    return requireNonNull(merged).withRoles(roles, window);
+    return requireNonNull(merged).withRoles(roles, window).asDated(dated);
   }
 
   /** {@code input} is the code of a flow with one record. */
@@ -252,21 +268,23 @@ record StatelessSteps(Translation translation) {
     Function<List<?>, String> emit =
         values ->
             "out.emit("
-                + row.create(PlanStep.concat(in.row().values("r"), values), in.row().weight("r"))
+                + DatedCode.derived(
+                    row, in.dated(), PlanStep.concat(in.row().values("r"), values), in)
                 + ");";
     return translation
         .flow(
             row,
             "%s.flatMap(%s, (r, out) -> { var all = %s; int n = 0; if (all != null) for (var e : all%s) { n++; %s } %s })"
                 .formatted(
-                    in,
-                    row.token(),
+                    steady(in, List.of(unnest.collection())),
+                    DatedCode.token(row, in.dated()),
                     collection,
                     parts.size() == 2 ? ".entrySet()" : "",
                     emit.apply(added),
                     unnest.outer()
                         ? "if (n == 0) " + emit.apply(Collections.nCopies(added.size(), "null"))
                         : ""))
-        .withRoles(in.roles(), in.window());
+        .withRoles(in.roles(), in.window())
+        .asDated(in.dated());
   }
 }

@@ -6,11 +6,11 @@ import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.flow.DatedCode;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
-import dev.reprise.sql.compile.stateful.DistinctRepeats;
 import dev.reprise.sql.compile.stateful.StatefulSteps;
 import dev.reprise.sql.compile.tables.ReadTimes;
 import dev.reprise.sql.compile.tables.TableReader;
@@ -54,6 +54,7 @@ final class Translator implements Translation {
   private final OperatorNames outputNames = new OperatorNames();
   private final StepIdentities identities = new StepIdentities();
   private final OrderNeeds orderNeeds = new OrderNeeds(identities);
+  private final DateNeeds dateNeeds = new DateNeeds(identities);
   private final Set<String> appending = new HashSet<>();
   private final Meanings meanings =
       new Meanings(
@@ -69,7 +70,6 @@ final class Translator implements Translation {
   private final Set<String> upsertedOutputs = new TreeSet<>();
   private final List<String> awaitedInputs = new ArrayList<>();
   private final List<String> settledAtBarriers = new ArrayList<>();
-  private final List<InsertPlan> inserts;
   private final EventTimeZones eventTimes = new EventTimeZones(this);
   private final VersionTables versionTables = new VersionTables();
   private ScriptSettings settings;
@@ -84,12 +84,12 @@ final class Translator implements Translation {
       PlanStep step, List<PlanStep> inputs, List<RowFlow> flows, Map<String, String> operators) {}
 
   Translator(List<InsertPlan> inserts) {
-    this.inserts = inserts;
     settings = inserts.getFirst().settings();
     source = new JavaSource(settings.planVersion());
     inserts.forEach(it -> findScans(it.query()));
     inserts.forEach(versionTables::add);
     inserts.forEach(orderNeeds::add);
+    inserts.forEach(dateNeeds::add);
     for (InsertPlan insert : inserts) {
       settings = insert.settings();
       source.at(insert.place(), () -> write(insert));
@@ -147,7 +147,7 @@ final class Translator implements Translation {
               rows.row(),
               "Changelogs.upserts(%s, %s, %s, %s)"
                   .formatted(
-                      RowKey.keyBy(rows, key),
+                      DatedCode.incoming(rows, RowKey.keyBy(rows, key)),
                       JavaSource.quote(operator),
                       ttl(),
                       rows.row().token()));
@@ -174,7 +174,7 @@ final class Translator implements Translation {
               rows.row(),
               "Changelogs.endingWithLiveRows(%s, %s, %s, %s)"
                   .formatted(
-                      RowKey.keyBy(rows, key),
+                      DatedCode.incoming(rows, RowKey.keyBy(rows, key)),
                       JavaSource.quote(operator),
                       ttl(),
                       rows.row().token()));
@@ -184,7 +184,7 @@ final class Translator implements Translation {
     outline.addOutput(
         name,
         insert.place(),
-        writer.write(withoutRenewals(query, rows)),
+        writer.write(undated(rows)),
         upserts ? "upserts" : rows.updates() ? "inserts and retractions" : "inserts",
         feed(rows),
         !mustMatch
@@ -231,55 +231,23 @@ final class Translator implements Translation {
   }
 
   @Override
-  public boolean mayResend() {
-    return mayResend(underWay.element().step);
-  }
-
-  private boolean mayResend(PlanStep step) {
-    String own = identities.of(step);
-    return inserts.stream()
-        .noneMatch(insert -> OrderNeeds.reach(insert, it -> identities.of(it).equals(own)));
-  }
-
-  /** An output or a window has nothing that expires, and must not get rows of weight 0. */
-  private RowFlow withoutRenewals(PlanStep step, RowFlow flow) {
-    if (settings.stateTtl().isZero() || !flow.updates() || !hasRenewals(step)) {
-      return flow;
-    }
-    String changes = local(flow + ".filter(r -> r.weight() != 0)");
-    feeds.put(changes, feed(flow));
-    return new RowFlow(changes, flow.row(), flow.roles(), flow.window(), flow.upserts());
-  }
-
-  private boolean hasRenewals(PlanStep step) {
-    return (step instanceof PlanStep.Rank && !mayResend(step))
-        || ((step instanceof PlanStep.Rank || step instanceof PlanStep.Aggregate)
-            && DistinctRepeats.areIn(step.inputs().getFirst()))
-        || step.inputs().stream().anyMatch(this::hasRenewals);
+  public boolean givesDates() {
+    return !settings.stateTtl().isZero() && dateNeeds.givesDates(underWay.element().step);
   }
 
   @Override
-  public boolean isReadOnce(PlanStep step) {
-    return inserts.stream().mapToInt(it -> reads(it.query(), identities.of(step))).sum() == 1;
-  }
-
-  private int reads(PlanStep step, String wanted) {
-    return identities.of(step).equals(wanted)
-        ? 1
-        : step.inputs().stream().mapToInt(it -> reads(it, wanted)).sum();
+  public RowFlow undated(RowFlow flow) {
+    if (!flow.dated()) {
+      return flow;
+    }
+    String changes = local(DatedCode.undated(flow));
+    feeds.put(changes, feed(flow));
+    return new RowFlow(changes, flow.row(), flow.roles(), flow.window(), flow.upserts(), false);
   }
 
   @Override
   public void settleAtBarriers(String operator, String failure) {
     settledAtBarriers.add("Map.entry(%s, %s)".formatted(operator, failure));
-  }
-
-  @Override
-  public RowFlow aside(PlanStep step) {
-    underWay.push(new Frame(step, new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>()));
-    RowFlow flow = translate(step);
-    underWay.pop();
-    return flow;
   }
 
   private RowFlow translate(PlanStep step, @Nullable Set<Integer> wanted, boolean exact) {
@@ -302,9 +270,8 @@ final class Translator implements Translation {
     }
     Frame consumer = underWay.peek();
     if (consumer != null) {
-      if (consumer.step instanceof PlanStep.Window
-          || consumer.step instanceof PlanStep.WindowAggregate) {
-        flow = withoutRenewals(step, flow);
+      if (!dateNeeds.takesDates(consumer.step)) {
+        flow = undated(flow);
       }
       consumer.inputs.add(step);
       consumer.flows.add(flow);
@@ -358,8 +325,9 @@ final class Translator implements Translation {
                     RowKey.keyBy(upserts, step.key()),
                     name,
                     step.onlyCorrects() ? "StateTtl.NONE" : ttl(),
-                    !settings.stateTtl().isZero(),
-                    upserts.row().token()))
+                    upserts.row().token(),
+                    DatedCode.outgoing(upserts.row(), givesDates())))
+        .asDated(givesDates())
         .withRoles(upserts.roles(), null);
   }
 
@@ -370,9 +338,10 @@ final class Translator implements Translation {
     int columns = scan.fields().size();
     String name = operator("latest", "each key's row");
     correctRetractions.add(name);
+    boolean dated = givesDates() && !upserts;
     return flow(
             plain.row(),
-            "new FolderChanges<>(%s, r -> new FolderChanges.Origin(Arrays.asList(new Object[] {%s}), %s)).rows(%s, %s, %s, %s, %s, r -> %s)"
+            "new FolderChanges<>(%s, r -> new FolderChanges.Origin(Arrays.asList(new Object[] {%s}), %s)).rows(%s, %s, %s, %s, r -> %s)"
                 .formatted(
                     changes.row().token(),
                     JavaSource.list(step.folders().stream().map(values::get).toList()),
@@ -380,10 +349,10 @@ final class Translator implements Translation {
                     RowKey.keyBy(changes, step.key()),
                     name,
                     upserts,
-                    !settings.stateTtl().isZero(),
-                    plain.row().token(),
+                    DatedCode.outgoing(plain.row(), dated),
                     plain.row().create(values.subList(0, columns), "1")))
         .withRoles(plain.roles(), null)
+        .asDated(dated)
         .asUpserts(upserts);
   }
 

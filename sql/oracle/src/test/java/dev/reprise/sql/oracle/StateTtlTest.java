@@ -74,8 +74,7 @@ class StateTtlTest {
               top.add(row);
             }
           }
-          boolean renews = top.getFirst().second < top.getLast().second;
-          return Stream.concat(Stream.of(rows.getLast()), top.stream().filter(_ -> renews))
+          return Stream.of(rows.getLast())
               .filter(_ -> top.contains(rows.getLast()))
               .map(it -> List.of(it.n));
         });

@@ -7,6 +7,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.junit.TestPipeline;
 import dev.reprise.sql.runtime.Weighted;
 import dev.reprise.sql.runtime.operators.Changelogs;
+import dev.reprise.sql.runtime.operators.Incoming;
 import dev.reprise.sql.runtime.operators.StateTtl;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +65,8 @@ class UpsertsTest {
                   .untimed()
                   .keyBy(Integer.class, Change::value)
                   .operator("spread");
-          Changelogs.upserts(spread.keyBy(Change::key), "upsert", StateTtl.NONE, Change.class)
+          Changelogs.upserts(
+                  Incoming.plain(spread.keyBy(Change::key)), "upsert", StateTtl.NONE, Change.class)
               .writeTo("out");
         };
 
@@ -123,8 +125,10 @@ class UpsertsTest {
         pipeline -> {
           var keyed = pipeline.read("in", Change.class).untimed().keyBy(Change::key);
           (retractions
-                  ? Changelogs.endingWithLiveRows(keyed, "live", StateTtl.NONE, Change.class)
-                  : Changelogs.upserts(keyed, "upsert", StateTtl.NONE, Change.class))
+                  ? Changelogs.endingWithLiveRows(
+                      Incoming.plain(keyed), "live", StateTtl.NONE, Change.class)
+                  : Changelogs.upserts(
+                      Incoming.plain(keyed), "upsert", StateTtl.NONE, Change.class))
               .writeTo("out");
         };
     try (var test = TestPipeline.of(() -> definition)) {

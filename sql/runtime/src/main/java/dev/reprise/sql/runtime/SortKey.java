@@ -94,6 +94,11 @@ public final class SortKey {
     return ascending(value).invertFrom(start);
   }
 
+  /** How many bytes it has so far. */
+  public int size() {
+    return size;
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
   }

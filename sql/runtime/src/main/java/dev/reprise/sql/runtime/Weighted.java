@@ -5,10 +5,7 @@ package dev.reprise.sql.runtime;
  * a flow that only appends don't implement this.
  */
 public interface Weighted<R> {
-  /**
-   * 1 for an insertion, and -1 for a retraction. Within a script whose state expires, a row of
-   * weight 0 only renews the state that an equal row is in.
-   */
+  /** 1 for an insertion, and -1 for a retraction. */
   int weight();
 
   R withWeight(int weight);

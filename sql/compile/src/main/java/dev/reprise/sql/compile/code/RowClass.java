@@ -42,24 +42,13 @@ public record RowClass(
               .formatted(fields.size(), MOST_WORDS));
     }
     List<String> accessors = distinct(fields.stream().map(it -> accessor(it.name())).toList());
-    List<String> shown =
-        distinct(PlanStep.concat(fields.stream().map(Field::name).toList(), List.of("_weight")));
-    List<String> components = new ArrayList<>();
-    for (int i = 0; i < fields.size(); i++) {
-      components.add(
-          "@JsonName(%s) %s %s"
-              .formatted(
-                  JavaSource.quote(shown.get(i)),
-                  source.declaredType(fields.get(i).type()),
-                  accessors.get(i)));
-    }
+    List<String> components = components(source, fields, accessors, weighted);
     String methods =
         " public List<Object> all() { return Arrays.asList(new Object[] {%s}); }"
             .formatted(
                 JavaSource.list(
                     weighted ? PlanStep.concat(accessors, List.of("weight")) : accessors));
     if (weighted) {
-      components.add("@JsonName(%s) int weight".formatted(JavaSource.quote(shown.getLast())));
       methods +=
           " public # withWeight(int w) { return w == weight ? this : new #(%s); }"
               .formatted(JavaSource.list(PlanStep.concat(accessors, List.of("w"))));
@@ -76,6 +65,59 @@ public record RowClass(
             .formatted(
                 annotations, JavaSource.list(components), weighted ? ", Weighted<#>" : "", methods);
     return new RowClass(source, source.member("Row", text), fields, accessors, weighted);
+  }
+
+  private static List<String> components(
+      JavaSource source, List<Field> fields, List<String> accessors, boolean weighted) {
+    List<String> shown = shown(fields);
+    List<String> components = new ArrayList<>();
+    for (int i = 0; i < fields.size(); i++) {
+      components.add(
+          "@JsonName(%s) %s %s"
+              .formatted(
+                  JavaSource.quote(shown.get(i)),
+                  source.declaredType(fields.get(i).type()),
+                  accessors.get(i)));
+    }
+    if (weighted) {
+      components.add(
+          "@JsonName(%s) int weight".formatted(JavaSource.quote(shown.get(fields.size()))));
+    }
+    return components;
+  }
+
+  /** The names in JSON of the fields, the weight and the dates. */
+  private static List<String> shown(List<Field> fields) {
+    return distinct(
+        PlanStep.concat(fields.stream().map(Field::name).toList(), List.of("_weight", "_dates")));
+  }
+
+  /** The name of the record that has this one's components, and then a row's {@code Dates}. */
+  public String withDates() {
+    String dates =
+        "@JsonName(%s) @Nullable Dates %s"
+            .formatted(JavaSource.quote(shown(fields).getLast()), datesAccessor());
+    return source.member(
+        "Dated",
+        "@PlainJson public record #(%s) {}"
+            .formatted(
+                JavaSource.list(
+                    PlanStep.concat(
+                        components(source, fields, accessors, weighted), List.of(dates)))));
+  }
+
+  /** The name of the last component of {@link #withDates}. */
+  public String datesAccessor() {
+    return distinct(PlanStep.concat(accessors, List.of("reprise_dates"))).getLast();
+  }
+
+  /** Makes a record of {@link #withDates}. */
+  public String createDated(List<?> values, String weight, String dates) {
+    return "new %s(%s)"
+        .formatted(
+            withDates(),
+            JavaSource.list(
+                PlanStep.concat(values, weighted ? List.of(weight, dates) : List.of(dates))));
   }
 
   /** Whether one record can have all of these fields. */

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param roles the columns that are still times, by index
  * @param window what the window columns among them are the bounds of
  * @param upserts whether it leaves out retractions, as {@link Translation#upserts} allowed it to
+ * @param dated whether its records are those of {@link RowClass#withDates}, with renewals among
+ *     them
  */
 public record RowFlow(
     String variable,
     RowClass row,
     Map<Integer, TimeRole> roles,
     @Nullable WindowSpec window,
-    boolean upserts) {
+    boolean upserts,
+    boolean dated) {
   /** Whether rows may be retracted. */
   public boolean updates() {
     return row.weighted();
@@ -70,11 +73,15 @@ public record RowFlow(
   }
 
   public RowFlow withRoles(Map<Integer, TimeRole> newRoles, @Nullable WindowSpec newWindow) {
-    return new RowFlow(variable, row, newRoles, newWindow, upserts);
+    return new RowFlow(variable, row, newRoles, newWindow, upserts, dated);
   }
 
   public RowFlow asUpserts(boolean leavesOutRetractions) {
-    return new RowFlow(variable, row, roles, window, leavesOutRetractions);
+    return new RowFlow(variable, row, roles, window, leavesOutRetractions, dated);
+  }
+
+  public RowFlow asDated(boolean hasDates) {
+    return new RowFlow(variable, row, roles, window, upserts, hasDates);
   }
 
   /** The variable, so that a flow can stand in a template. */

@@ -21,22 +21,17 @@ public interface Translation {
 
   ScriptSettings settings();
 
-  /** Translates an input. Equal steps are translated once, and share their flow. */
+  /**
+   * Translates an input. Equal steps are translated once, and share their flow. It may be {@link
+   * RowFlow#dated} for a total, a top-N or a join, and for stateless steps that lead to one.
+   */
   RowFlow translate(PlanStep step);
 
-  /**
-   * Translates stateless steps over ones that have been translated, for rows that change no result.
-   */
-  RowFlow aside(PlanStep step);
+  /** Whether a later operator needs the dates of the rows of the step that is being translated. */
+  boolean givesDates();
 
-  /** Whether no other step of the script equals this one. */
-  boolean isReadOnce(PlanStep step);
-
-  /**
-   * Whether the step that is being translated may retract a row and add it again, with no change to
-   * any result.
-   */
-  boolean mayResend();
+  /** A flow's changes as plain rows, for a consumer in which nothing expires. */
+  RowFlow undated(RowFlow flow);
 
   /** Adds an entry to {@code Scripted.settledAtBarriers}. Both arguments are Java code. */
   void settleAtBarriers(String operator, String failure);
@@ -84,7 +79,7 @@ public interface Translation {
 
   /** Gives a variable to the flow that this code makes. None of its columns has a role yet. */
   default RowFlow flow(RowClass row, String code) {
-    return new RowFlow(local(code), row, Map.of(), null, false);
+    return new RowFlow(local(code), row, Map.of(), null, false, false);
   }
 
   /**

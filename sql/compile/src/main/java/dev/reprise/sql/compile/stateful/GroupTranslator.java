@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.flow.DatedCode;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.Translation;
@@ -50,19 +51,20 @@ final class GroupTranslator {
                 new TotalsCode.Settling(
                     () -> totals.type().get("a", 0) + " == 1", Accumulators.SEVERAL_ROWS))
             : totals.settlings();
+    boolean dated = t.givesDates() && !upserts;
     return t.flow(
             result.type(),
-            "GroupAggregate.%s(%s, %s, %s, %s, %s, %s, (r, a, kind) -> %s%s)"
+            "GroupAggregate.%s(%s, %s, %s, %s, %s, (r, a, kind) -> %s%s)"
                 .formatted(
-                    settlings.isEmpty() ? "of" : "settling",
-                    RowKey.keyBy(input, step.keys()),
-                    DistinctRepeats.keyed(t, step.input(), input, step.keys()),
+                    !settlings.isEmpty() ? "settling" : updates ? "of" : "distinct",
+                    DatedCode.incoming(input, RowKey.keyBy(input, step.keys())),
                     name,
                     t.ttl(),
                     totals,
-                    result.token(),
+                    DatedCode.outgoing(result.type(), dated),
                     result.ofKind(upserts),
                     settlings.isEmpty() ? "" : settle(t, name, settlings)))
+        .asDated(dated)
         .asUpserts(upserts && updates);
   }
 
@@ -81,7 +83,7 @@ final class GroupTranslator {
       List<Integer> keys,
       List<PlanStep.Call> calls,
       List<Field> fields) {
-    RowFlow input = window.flow();
+    RowFlow input = t.undated(window.flow());
     AggregateCode totals = AggregateCode.of(t, input, calls, input.updates());
     ResultRow result =
         ResultRow.of(

@@ -1,10 +1,12 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.sql.compile.flow.DatedCode;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.sql.plan.steps.UniqueKey;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.List;
@@ -18,9 +20,8 @@ import org.apache.calcite.rel.core.JoinRelType;
  */
 record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
   static RowFlow translate(PlanStep.Join step, Translation t) {
-    var distinct = new DistinctSides(t, step);
     JoinSides sides =
-        new JoinSides(t, distinct.translate(true), distinct.translate(false), step.condition());
+        new JoinSides(t, t.translate(step.left()), t.translate(step.right()), step.condition());
     return new JoinTranslator(t, step, sides).translate();
   }
 
@@ -50,30 +51,33 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
           Place.UNKNOWN,
           "a clock or a random value in the condition of a join whose results change");
     }
-    var distinct = new DistinctSides(t, step);
-    return call(
-        "RegularJoin.of",
-        "all rows of both sides" + t.lifetime(),
-        updates,
-        sides.canPair(true),
-        sides.canPair(false),
-        t.ttl(),
-        distinct.repeats(true) + ", " + distinct.repeats(false) + renewals(distinct));
+    // Under a condition that varies, a renewal would find other partners than its row did.
+    boolean dated =
+        t.givesDates()
+            && (sides.left().dated() || sides.right().dated())
+            && Rex.varying(step.condition()).isEmpty();
+    ResultRow result = sides.result(step.fields(), step.type(), updates);
+    return t.flow(
+            result.type(),
+            "RegularJoin.of(%s, %s, %s, %s, %s, %s)"
+                .formatted(
+                    input(true),
+                    input(false),
+                    t.operator("join", "all rows of both sides" + t.lifetime()),
+                    sides.rule(step.type(), result),
+                    t.ttl(),
+                    DatedCode.outgoing(result.type(), dated)))
+        .asDated(dated);
   }
 
-  private String renewals(DistinctSides distinct) {
-    if (!distinct.hasRenewals()) {
-      return "";
-    }
-    var renewals =
-        new JoinSides(
-            t,
-            distinct.renewals(true, sides.left()),
-            distinct.renewals(false, sides.right()),
-            step.condition());
-    return ", %s.connect(%s)"
+  /** The code of a {@code RegularJoin.Input}. */
+  private String input(boolean isLeft) {
+    RowFlow side = isLeft ? sides.left() : sides.right();
+    return "new RegularJoin.Input<>(%s, %s, %s)"
         .formatted(
-            renewals.keyed(sides.equalities(), true), renewals.keyed(sides.equalities(), false));
+            DatedCode.incoming(side, sides.keyed(sides.equalities(), isLeft)),
+            sides.canPair(isLeft),
+            !side.updates() && UniqueKey.of(isLeft ? step.left() : step.right()) != null);
   }
 
   private RowFlow window(WindowColumns left, WindowColumns right) {
@@ -82,7 +86,6 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
         call(
             "TimedJoins.window",
             "the rows of each open window",
-            false,
             left.closesAt(t, delay),
             right.closesAt(t, delay));
     RowFlow results =
@@ -113,7 +116,6 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
         call(
             "TimedJoins.interval",
             "each row until no partner can come",
-            false,
             sides.left().dueAt(bounds.leftTime()),
             sides.right().dueAt(bounds.rightTime()),
             lower + "L",
@@ -129,16 +131,19 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
         null);
   }
 
-  private RowFlow call(String method, String state, boolean updates, String... more) {
-    ResultRow result = sides.result(step.fields(), step.type(), updates);
+  /** Calls a join that is bounded in time. */
+  private RowFlow call(String method, String state, String... more) {
+    ResultRow result = sides.result(step.fields(), step.type(), false);
+    var plain =
+        new JoinSides(t, t.undated(sides.left()), t.undated(sides.right()), step.condition());
     List<JoinSides.Equality> keys = sides.equalities();
     return t.flow(
         result.type(),
         "%s(%s, %s, %s, %s, %s)"
             .formatted(
                 method,
-                sides.keyed(keys, true),
-                sides.keyed(keys, false),
+                plain.keyed(keys, true),
+                plain.keyed(keys, false),
                 // An outer interval join gives results from both rows and timers.
                 method.endsWith("interval") && step.type().isOuterJoin()
                     ? t.pacedOperator("join", state)

@@ -38,7 +38,7 @@ final class LookupTranslator {
             t.source(), calc.fields(), calc.values().stream().map(found::value).toList(), false);
     var sides =
         new JoinSides(
-            t, left, new RowFlow("", right.type(), Map.of(), null, false), step.condition());
+            t, left, new RowFlow("", right.type(), Map.of(), null, false, false), step.condition());
     SortedMap<Integer, JavaValue> question = new TreeMap<>();
     for (JoinSides.Equality equality : sides.equalities()) {
       int shown = UniqueKey.source(equality.right()) - sides.split();

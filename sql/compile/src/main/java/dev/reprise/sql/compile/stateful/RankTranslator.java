@@ -1,6 +1,7 @@
 package dev.reprise.sql.compile.stateful;
 
 import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.flow.DatedCode;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -23,7 +24,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
                   "%s.atClose(%s, %s, %s, %s, (r, rank, kind) -> %s%s)"
                       .formatted(
                           topN(),
-                          keyed(),
+                          undated(),
                           t.operator("top", kept() + " of each open window"),
                           window.closesAt(t),
                           result.token(),
@@ -46,11 +47,12 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
             result.type(),
             call.formatted(
                 topN(),
-                keyedWithRepeats(),
+                incoming(),
                 t.operator("top", kept() + " of each partition" + t.lifetime()),
-                result.token(),
+                DatedCode.outgoing(result.type(), dated()),
                 skipping(),
                 result.ofKind(upserts)))
+        .asDated(dated())
         .asUpserts(upserts);
   }
 
@@ -58,22 +60,24 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
     boolean ascending = step.order().stream().noneMatch(PlanStep.Order::descending);
     if (step.order().isEmpty() || (ascending && isBy(TimeRole.PROCESSING_TIME))) {
       return numbered(
-              "Deduplication.first(%s, %s, %s, %s)"
+              "Deduplication.first(%s, %s, %s, %s, %s)"
                   .formatted(
-                      keyed(),
+                      incoming(),
                       t.operator("first", "each key" + t.lifetime()),
                       t.ttl(),
-                      input.row().token()))
+                      input.row().token(),
+                      DatedCode.outgoing(input.row(), dated())))
           .withRoles(input.roles(), input.window());
     } else if (ascending && isBy(TimeRole.EVENT_TIME)) {
       int time = step.order().getFirst().column();
       return numbered(
-              "Deduplication.earliest(%s, %s, %s, %s, %s)"
+              "Deduplication.earliest(%s, %s, %s, %s, %s, %s)"
                   .formatted(
-                      keyed(),
+                      undated(),
                       t.operator("first", "each key" + t.lifetime()),
                       t.ttl(),
                       input.row().token(),
+                      DatedCode.outgoing(input.row(), dated()),
                       input.dueAt(time)))
           .withRoles(input.rolesWhenDue(time), null);
     }
@@ -83,13 +87,14 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
             result.type(),
             "Deduplication.best(%s, %s, %s, %s, %s, %s, (r, kind) -> %s)"
                 .formatted(
-                    keyedWithRepeats(),
+                    incoming(),
                     t.operator("top", "one row of each partition" + t.lifetime()),
                     t.ttl(),
                     input.row().token(),
                     replaces,
-                    result.token(),
+                    DatedCode.outgoing(result.type(), dated()),
                     result.ofKind(upserts)))
+        .asDated(dated())
         .withRoles(
             laterWins() && (isBy(TimeRole.PROCESSING_TIME) || isBy(TimeRole.EVENT_TIME))
                 ? input.roles()
@@ -102,17 +107,23 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
   private RowFlow numbered(String code) {
     ResultRow result = result("1L", false);
     return t.flow(
-        result.type(),
-        result.type().name().equals(input.row().name())
-            ? code
-            : "%s.map(%s, r -> %s)".formatted(code, result.token(), result.inserted()));
+            result.type(),
+            result.type().name().equals(input.row().name())
+                ? code
+                : "%s.map(%s, r -> %s)"
+                    .formatted(
+                        code,
+                        DatedCode.token(result.type(), dated()),
+                        DatedCode.derived(
+                            result.type(), dated(), result.values(), input.asDated(dated()))))
+        .asDated(dated());
   }
 
   private String topN() {
     // A retraction searches the rows that tie with it, so those must be few.
     boolean breakTies =
         input.updates() && !isBy(TimeRole.PROCESSING_TIME) && !isBy(TimeRole.EVENT_TIME);
-    return "new TopN<%s>(%s, %s, %dL, %s, %s, %s)"
+    return "new TopN<%s>(%s, %s, %dL, %s, %s)"
         .formatted(
             input.row().name(),
             input.row().token(),
@@ -121,8 +132,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
                 : OrderCode.sorting(input.row(), order(), breakTies),
             step.last(),
             laterWins(),
-            t.ttl(),
-            t.mayResend());
+            t.ttl());
   }
 
   /** Processing time is the order of arrival, which breaks ties anyway. */
@@ -165,11 +175,15 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
     return input.updates() ? "all rows" : "the first " + step.last() + " rows";
   }
 
-  private String keyedWithRepeats() {
-    return keyed() + ", " + DistinctRepeats.keyed(t, step.input(), input, step.partition());
+  private boolean dated() {
+    return t.givesDates() && !upserts;
   }
 
-  private String keyed() {
-    return RowKey.keyBy(input, step.partition());
+  private String incoming() {
+    return DatedCode.incoming(input, RowKey.keyBy(input, step.partition()));
+  }
+
+  private String undated() {
+    return RowKey.keyBy(t.undated(input), step.partition());
   }
 }

@@ -1,9 +1,11 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
+import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
+import dev.reprise.sql.runtime.Dates;
 import dev.reprise.sql.runtime.Weighted;
-import java.util.List;
 
 /** Converts between retractions, which repeat the old row, and upserts, which only name its key. */
 public final class Changelogs {
@@ -11,52 +13,64 @@ public final class Changelogs {
 
   /**
    * Turns upserts into retractions, by keeping each key's row. A row of weight 1 replaces that row,
-   * and one of weight -1 deletes it, whatever its other columns hold.
-   *
-   * @param renews whether a row that has not changed is sent again, so that later state lasts
+   * and one of weight -1 deletes it, whatever its other columns hold. An unchanged row only renews
+   * itself and its later copies.
    */
-  public static <K, R extends Weighted<R>> Flow<R> normalize(
-      KeyedFlow<K, R> upserts, String name, StateTtl ttl, boolean renews, Class<R> type) {
-    return ttl.process(
-        upserts,
-        List.of(),
-        name,
-        type,
-        type,
+  public static <K, R extends Weighted<R>, D> Flow<D> normalize(
+      KeyedFlow<K, R> upserts, String name, StateTtl ttl, Class<R> type, Outgoing<R, D> results) {
+    if (results.dated() && !ttl.expires()) {
+      return upserts.process(
+          name,
+          type,
+          results.type(),
+          (row, state, out) -> {
+            if (!replace(row, state, it -> out.emit(results.record().of(it, null)))) {
+              out.emit(results.record().of(row, Dates.REPEAT));
+            }
+          });
+    }
+    KeyedFlow.OnRecord<R, R, R> take =
         (row, state, out) -> {
-          R old = state.get();
-          if (!renews && row.equals(old)) {
-            return;
+          if (!replace(row, state, out) && ttl.expires()) {
+            state.set(row);
           }
-          if (old != null) {
-            out.emit(old.withWeight(-1));
-          }
-          if (row.weight() > 0) {
-            out.emit(state.set(row));
-          } else {
-            state.remove();
-          }
-        });
+        };
+    return new ExpiringKeys<>(Incoming.plain(upserts), results, ttl, take)
+        .showing((row, _, out) -> out.emit(row))
+        .process(name, type);
+  }
+
+  /** Returns false if the key already has this row. */
+  private static <R extends Weighted<R>> boolean replace(R row, KeyState<R> state, Emitter<R> out) {
+    R old = state.get();
+    if (row.equals(old)) {
+      return false;
+    }
+    if (old != null) {
+      out.emit(old.withWeight(-1));
+    }
+    if (row.weight() > 0) {
+      out.emit(state.set(row));
+    } else {
+      state.remove();
+    }
+    return true;
   }
 
   /**
    * Turns retractions into upserts. After a shuffle on another key, a key's new row can arrive
    * before its old one is retracted. So all of its live rows are kept, and the newest is shown.
    */
-  public static <K, R extends Weighted<R>> Flow<R> upserts(
-      KeyedFlow<K, R> changes, String name, StateTtl ttl, Class<R> type) {
+  public static <K, I, R extends Weighted<R>> Flow<R> upserts(
+      Incoming<K, I, R> changes, String name, StateTtl ttl, Class<R> type) {
     LiveRows<R> hidden = new LiveRows<>("hidden", type);
-    return ttl.process(
+    return forOutput(
         changes,
-        hidden.fields(),
         name,
+        ttl,
         type,
-        type,
+        hidden,
         (row, state, out) -> {
-          if (Weights.onlyRenews(row)) {
-            ttl.renew(state);
-            return;
-          }
           R shown = state.get();
           if (row.weight() > 0) {
             if (shown != null) {
@@ -87,20 +101,16 @@ public final class Changelogs {
    * Passes changes on, so that a reader who keeps only each key's last one ends right too. When a
    * retraction comes after its key's new row, that row is retracted and added again.
    */
-  public static <K, R extends Weighted<R>> Flow<R> endingWithLiveRows(
-      KeyedFlow<K, R> changes, String name, StateTtl ttl, Class<R> type) {
+  public static <K, I, R extends Weighted<R>> Flow<R> endingWithLiveRows(
+      Incoming<K, I, R> changes, String name, StateTtl ttl, Class<R> type) {
     LiveRows<R> live = new LiveRows<>("live", type);
-    return ttl.process(
+    return forOutput(
         changes,
-        live.fields(),
         name,
+        ttl,
         type,
-        type,
+        live,
         (row, state, out) -> {
-          if (Weights.onlyRenews(row)) {
-            ttl.renew(state);
-            return;
-          }
           out.emit(row);
           if (row.weight() > 0) {
             live.add(state, state.set(row));
@@ -115,5 +125,19 @@ public final class Changelogs {
             out.emit(state.set(newest));
           }
         });
+  }
+
+  /** An output forgets no row, so it must not get a renewed one again. */
+  private static <K, I, R> Flow<R> forOutput(
+      Incoming<K, I, R> changes,
+      String name,
+      StateTtl ttl,
+      Class<R> type,
+      LiveRows<R> rows,
+      KeyedFlow.OnRecord<R, R, R> take) {
+    return new ExpiringKeys<>(changes, Outgoing.plain(type), ttl, take)
+        .keeping(rows.fields())
+        .restoring((row, state) -> take.handle(row, state, _ -> {}))
+        .process(name, type);
   }
 }

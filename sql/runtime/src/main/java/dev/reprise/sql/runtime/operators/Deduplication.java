@@ -1,10 +1,14 @@
 package dev.reprise.sql.runtime.operators;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.StateField;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.api.internal.ValueCopier;
 import dev.reprise.sql.runtime.RowKind;
 import dev.reprise.sql.runtime.ScriptRow;
@@ -25,24 +29,34 @@ public final class Deduplication {
 
   /** Passes on the first record of each key to arrive. */
   public static <K, T> Flow<T> first(KeyedFlow<K, T> records, String name, Class<T> type) {
-    return first(records, name, StateTtl.NONE, type);
+    return first(Incoming.plain(records), name, StateTtl.NONE, type, Outgoing.plain(type));
   }
 
-  /** The same, but a key is forgotten so long after its first record. */
-  public static <K, T> Flow<T> first(
-      KeyedFlow<K, T> records, String name, StateTtl ttl, Class<T> type) {
-    return ttl.process(
-        records,
-        List.of(),
-        name,
-        Boolean.class,
-        type,
-        (record, state, out) -> {
-          if (state.get() == null) {
-            state.set(true);
-            out.emit(record);
-          }
-        });
+  /** Passes on each key's first record, and forgets the key a lifetime after that was written. */
+  public static <K, I, T, D> Flow<D> first(
+      Incoming<K, I, T> records, String name, StateTtl ttl, Class<T> type, Outgoing<T, D> results) {
+    // Only a dated record can be renewed, so no other is kept.
+    StateField<ListState<T>> kept = StateField.list(Scripted.OPTIONAL_FIELD + "first", type);
+    var keys =
+        new ExpiringKeys<K, I, T, Boolean, T, D>(
+            records,
+            results,
+            ttl,
+            (record, state, out) -> {
+              if (state.get() == null) {
+                state.set(true);
+                if (records.dated()) {
+                  state.get(kept).add(record);
+                }
+                out.emit(record);
+              }
+            });
+    if (records.dated()) {
+      keys.keeping(List.of(kept))
+          .renewedIf((it, state) -> it.equals(requireNonNullElse(state.get(kept).first(), it)))
+          .showing((_, state, out) -> state.get(kept).forEach(out::emit));
+    }
+    return keys.process(name, Boolean.class);
   }
 
   /**
@@ -51,23 +65,19 @@ public final class Deduplication {
    */
   public static <K, T> Flow<T> earliest(
       KeyedFlow<K, T> records, String name, Class<T> type, ToLongFunction<T> timeMillis) {
-    return earliest(records, name, StateTtl.NONE, type, timeMillis);
+    return earliest(records, name, StateTtl.NONE, type, Outgoing.plain(type), timeMillis);
   }
 
   /** The same, but a key is forgotten so long after that record came. One that waits is kept. */
-  public static <K, T> Flow<T> earliest(
+  public static <K, T, D> Flow<D> earliest(
       KeyedFlow<K, T> records,
       String name,
       StateTtl ttl,
       Class<T> type,
+      Outgoing<T, D> results,
       ToLongFunction<T> timeMillis) {
     StateField<ListState<T>> waiting = StateField.list("waiting", type);
-    return ttl.process(
-        records.keeping(waiting),
-        List.of(),
-        name,
-        Long.class,
-        type,
+    KeyedFlow.OnRecord<T, Long, T> hold =
         (record, state, _) -> {
           long time = timeMillis.applyAsLong(record);
           if (time <= state.watermark()) {
@@ -80,8 +90,10 @@ public final class Deduplication {
             state.get(waiting).clear();
             state.get(waiting).add(record);
           }
-        },
-        (_, state, out) -> Weights.emit(out, state.get(waiting).removeFirst()));
+        };
+    return new ExpiringKeys<>(Incoming.plain(records.keeping(waiting)), results, ttl, hold)
+        .onTimer((_, state, out) -> Weights.emit(out, state.get(waiting).removeFirst()))
+        .process(name, Long.class);
   }
 
   /**
@@ -96,42 +108,44 @@ public final class Deduplication {
       BiPredicate<T, T> replaces,
       Class<O> resultType,
       Result<T, O> result) {
-    return best(records, null, name, StateTtl.NONE, type, replaces, resultType, result);
+    return best(
+        Incoming.plain(records),
+        name,
+        StateTtl.NONE,
+        type,
+        replaces,
+        Outgoing.plain(resultType),
+        result);
   }
 
-  /** The same, but a record is forgotten so long after it was kept, or was among the repeats. */
-  public static <K, T, O> Flow<O> best(
-      KeyedFlow<K, T> records,
-      @Nullable KeyedFlow<K, T> repeats,
+  /** Keeps each key's best record, and forgets it a lifetime after it or an equal one came. */
+  public static <K, I, T, O, D> Flow<D> best(
+      Incoming<K, I, T> records,
       String name,
       StateTtl ttl,
       Class<T> type,
       BiPredicate<T, T> replaces,
-      Class<O> resultType,
+      Outgoing<O, D> results,
       Result<T, O> result) {
-    return ttl.process(
-        records,
-        repeats,
-        List.of(),
-        name,
-        type,
-        resultType,
+    KeyedFlow.OnRecord<T, T, O> compare =
         (record, state, out) -> {
           T kept = state.get();
           if (kept == null) {
             Weights.emit(out, result.of(copy(state.set(record), state), RowKind.INSERT));
-          } else if (replaces.test(copy(record, state), copy(kept, state))
-              && (!Weights.cancel(kept, state.set(record)) || ttl.resends())) {
-            Weights.emit(out, result.of(kept, RowKind.UPDATE_BEFORE));
-            Weights.emit(out, result.of(copy(record, state), RowKind.UPDATE_AFTER));
+          } else if (replaces.test(copy(record, state), copy(kept, state))) {
+            if (!Weights.cancel(kept, state.set(record))) {
+              Weights.emit(out, result.of(kept, RowKind.UPDATE_BEFORE));
+              Weights.emit(out, result.of(copy(record, state), RowKind.UPDATE_AFTER));
+            }
+          } else if (ttl.expires() && record.equals(kept)) {
+            state.set(record);
           }
-        },
-        (repeat, state, out) -> {
-          if (repeat.equals(state.get()) && ttl.renew(state)) {
-            Weights.renew(out, result.of(repeat, RowKind.UPDATE_AFTER));
-          }
-        },
-        null);
+        };
+    return new ExpiringKeys<>(records, results, ttl, compare)
+        .renewedIf((record, state) -> record.equals(state.get()))
+        .showing((_, state, out) ->
+            Weights.emit(out, result.of(requireNonNull(state.get()), RowKind.INSERT)))
+        .process(name, type);
   }
 
   /** A pipeline's own functions may change their records. A script's rows need no copies. */

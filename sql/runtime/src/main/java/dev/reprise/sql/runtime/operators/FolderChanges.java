@@ -8,6 +8,7 @@ import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.StateField;
 import dev.reprise.api.internal.Scripted;
+import dev.reprise.sql.runtime.Dates;
 import dev.reprise.sql.runtime.Weighted;
 import dev.reprise.sql.runtime.operators.ChangeRun.Mark;
 import dev.reprise.sql.runtime.values.LongValues;
@@ -87,21 +88,19 @@ public final class FolderChanges<C extends Weighted<C>> {
    *
    * @param changes has an update as its new row alone
    * @param upserts whether to leave out the retraction of a row that is replaced
-   * @param renews whether a row that has not changed is sent again, so that later state lasts
    */
-  public <K, R extends Weighted<R>> Flow<R> rows(
+  public <K, R extends Weighted<R>, D> Flow<D> rows(
       KeyedFlow<K, C> changes,
       String name,
       boolean upserts,
-      boolean renews,
-      Class<R> rowType,
+      Outgoing<R, D> results,
       Function<C, R> rowOf) {
     return changes
         .keeping(hidden, starts, lacksStart)
         .process(
             name,
             type,
-            rowType,
+            results.type(),
             (change, state, out) -> {
               List<ChangeRun<C>> runs = take(state);
               C before = state.get();
@@ -114,13 +113,18 @@ public final class FolderChanges<C extends Weighted<C>> {
               C after = verdict.run().change();
               R old = before == null || before.weight() < 0 ? null : rowOf.apply(before);
               R now = after.weight() < 0 ? null : rowOf.apply(after);
-              if (!renews && Objects.equals(old, now)) {
+              if (Objects.equals(old, now)) {
+                if (now != null && results.dated()) {
+                  out.emit(results.record().of(now, Dates.REPEAT));
+                }
                 return;
               }
               if (old != null && (now == null || !upserts)) {
-                out.emit(old.withWeight(-1));
+                out.emit(results.record().of(old.withWeight(-1), null));
               }
-              Weights.emit(out, now);
+              if (now != null) {
+                out.emit(results.record().of(now, null));
+              }
             },
             (_, _, _) -> {
               throw new IllegalArgumentException(

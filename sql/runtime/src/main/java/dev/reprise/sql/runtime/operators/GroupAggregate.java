@@ -1,8 +1,6 @@
 package dev.reprise.sql.runtime.operators;
 
-import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
-import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.RowKind;
@@ -29,52 +27,52 @@ public final class GroupAggregate {
 
   /**
    * A group whose last row is retracted is deleted. A retraction that finds no group is ignored.
-   *
-   * @param repeats rows that only renew their groups
    */
-  public static <K, T, A, O> Flow<O> of(
-      KeyedFlow<K, T> rows,
-      @Nullable KeyedFlow<K, T> repeats,
+  public static <K, I, T, A, O, D> Flow<D> of(
+      Incoming<K, I, T> rows,
       String name,
       StateTtl ttl,
       Aggregator<T, A> aggregator,
-      Class<O> resultType,
+      Outgoing<O, D> results,
       Result<T, A, O> result) {
-    return ttl.process(
-        rows,
-        repeats,
-        aggregator.fields(),
-        name,
-        aggregator.type(),
-        resultType,
-        updating(ttl, aggregator, resultType, result),
-        (row, state, out) -> renew(ttl, result, row, state, out),
-        null);
+    return new ExpiringKeys<>(rows, results, ttl, updating(aggregator, result))
+        .keeping(aggregator.fields())
+        .showing(showing(result))
+        .process(name, aggregator.type());
+  }
+
+  /** Groups rows that only append, with no totals, so that any one row makes a whole group. */
+  public static <K, I, T, A, O, D> Flow<D> distinct(
+      Incoming<K, I, T> rows,
+      String name,
+      StateTtl ttl,
+      Aggregator<T, A> aggregator,
+      Outgoing<O, D> results,
+      Result<T, A, O> result) {
+    KeyedFlow.OnRecord<T, A, O> update = updating(aggregator, result);
+    return new ExpiringKeys<>(rows, results, ttl, update)
+        .keeping(aggregator.fields())
+        .showing(showing(result))
+        .restoring((row, state) -> update.handle(row, state, _ -> {}))
+        .process(name, aggregator.type());
   }
 
   /**
-   * The same for totals that may be unfit amid an update, as a subquery's value is whose new row
+   * GROUP BY for totals that may be unfit amid an update, as a subquery's value is whose new row
    * comes before the old one's retraction. It fails only if they are still so at a barrier, or at
    * the end of input. It must be among {@link Scripted#settledAtBarriers}.
    */
-  public static <K, T, A, O> Flow<O> settling(
-      KeyedFlow<K, T> rows,
-      @Nullable KeyedFlow<K, T> repeats,
+  public static <K, I, T, A, O, D> Flow<D> settling(
+      Incoming<K, I, T> rows,
       String name,
       StateTtl ttl,
       Aggregator<T, A> aggregator,
-      Class<O> resultType,
+      Outgoing<O, D> results,
       Result<T, A, O> result,
       Predicate<A> isFit,
       String failure) {
-    KeyedFlow.OnRecord<T, A, O> update = updating(ttl, aggregator, resultType, result);
-    return ttl.process(
-        rows,
-        repeats,
-        aggregator.fields(),
-        name,
-        aggregator.type(),
-        resultType,
+    KeyedFlow.OnRecord<T, A, O> update = updating(aggregator, result);
+    KeyedFlow.OnRecord<T, A, O> checking =
         (row, state, out) -> {
           update.handle(row, state, out);
           A totals = state.get();
@@ -85,23 +83,23 @@ public final class GroupAggregate {
           } else {
             throw new IllegalArgumentException(failure);
           }
-        },
-        (row, state, out) -> renew(ttl, result, row, state, out),
-        (_, _, _) -> {
+        };
+    return new ExpiringKeys<>(rows, results, ttl, checking)
+        .keeping(aggregator.fields())
+        .showing(showing(result))
+        .onTimer((_, _, _) -> {
           throw new IllegalArgumentException(failure);
-        });
+        })
+        .process(name, aggregator.type());
   }
 
-  private static <T, A, O> void renew(
-      StateTtl ttl, Result<T, A, O> result, T row, KeyState<A> state, Emitter<O> out) {
-    A totals = state.get();
-    if (totals != null && ttl.renew(state)) {
-      Weights.renew(out, result.of(row, totals, RowKind.UPDATE_AFTER));
-    }
+  private static <T, A, O> KeyedFlow.OnRecord<T, A, O> showing(Result<T, A, O> result) {
+    return (row, state, out) ->
+        Weights.emit(out, result.of(row, Objects.requireNonNull(state.get()), RowKind.INSERT));
   }
 
   private static <T, A, O> KeyedFlow.OnRecord<T, A, O> updating(
-      StateTtl ttl, Aggregator<T, A> aggregator, Class<O> resultType, Result<T, A, O> result) {
+      Aggregator<T, A> aggregator, Result<T, A, O> result) {
     return (row, state, out) -> {
       int weight = Weights.of(row);
       A before = state.get();
@@ -112,10 +110,6 @@ public final class GroupAggregate {
         }
         return;
       }
-      if (Weights.onlyRenews(row)) {
-        renew(ttl, result, row, state, out);
-        return;
-      }
       A after = aggregator.add(before, row, weight, state);
       if (aggregator.rows(after) == 0) {
         state.remove();
@@ -124,11 +118,7 @@ public final class GroupAggregate {
         return;
       }
       O replacement = result.of(row, state.set(after), RowKind.UPDATE_AFTER);
-      // A result that only appends can be repeated only for a consumer that takes upserts.
-      if ((ttl.resends()
-              && (Weights.updates(resultType)
-                  || result.of(row, before, RowKind.UPDATE_BEFORE) == null))
-          || !Objects.equals(replacement, result.of(row, before, RowKind.UPDATE_AFTER))) {
+      if (!Objects.equals(replacement, result.of(row, before, RowKind.UPDATE_AFTER))) {
         Weights.emit(out, result.of(row, before, RowKind.UPDATE_BEFORE));
         Weights.emit(out, replacement);
       }

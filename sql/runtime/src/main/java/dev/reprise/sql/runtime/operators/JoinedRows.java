@@ -2,51 +2,54 @@ package dev.reprise.sql.runtime.operators;
 
 import dev.reprise.api.KeyState;
 import dev.reprise.api.ListState;
-import dev.reprise.api.MapState;
 import dev.reprise.api.StateField;
 import dev.reprise.api.internal.Scripted;
-import dev.reprise.sql.runtime.values.LongValues;
+import dev.reprise.sql.runtime.Dates;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The rows that one side of a {@link RegularJoin} keeps for each key. */
-sealed interface JoinedRows<R> {
+sealed interface JoinedRows<R> permits JoinedRows.Listed, JoinedRows.Counted, DatedRows {
+  long ABSENT = -1;
+
   /**
    * How often a row is there, and how many rows of the other side it pairs with. Only an outer side
    * keeps the second up to date.
    */
   record Counts(int copies, long partners, long deadline) {}
 
-  /** A list is cheaper, and does if no row is ever looked for again. */
-  static <R> JoinedRows<R> of(String name, Class<R> type, boolean outer, StateTtl ttl) {
-    return outer || Weights.updates(type)
-        ? new Counted<>(
-            StateField.map(name, type, Counts.class),
-            StateField.map(name + "_long", String.class, type),
-            StateField.map(name + "_long_counts", String.class, Counts.class),
-            ttl)
+  /**
+   * A list is cheaper, and does if no row is ever looked for again.
+   *
+   * @param showsDeadlines whether {@link #forEach} must give each row's deadline
+   */
+  static <R> JoinedRows<R> of(
+      String name, Class<R> type, boolean counted, StateTtl ttl, boolean showsDeadlines) {
+    return counted
+        ? new Counted<>(RowMap.of(name, type, Counts.class))
         : new Listed<>(
             StateField.list(name, type),
             StateField.list(name + "_deadlines", Long.class),
             StateField.list(Scripted.OPTIONAL_FIELD + name + "_order", Order.class),
-            ttl);
+            ttl.expires(),
+            showsDeadlines);
   }
 
   StateField<?>[] fields();
 
-  /** Returns false for a retraction of a row that is not there. */
-  boolean accepts(KeyState<?> state, R row, int weight);
+  boolean isEmpty(KeyState<?> state);
 
-  void add(KeyState<?> state, R row, int weight, long partners);
+  /** The deadline of the copy that a retraction with this one takes, or {@link #ABSENT}. */
+  long find(KeyState<?> state, R row, long deadline);
 
-  /** Gives a row a new deadline, or returns false if it is not there. */
-  boolean renew(KeyState<?> state, R row);
+  /** Adds a copy of a row, or takes away one that {@link #find} has found. */
+  void add(KeyState<?> state, R row, int weight, long partners, Dates dates, long now);
+
+  void setPartners(KeyState<?> state, R row, long partners);
 
   void forEach(KeyState<?> state, BiConsumer<R, Counts> each);
 
@@ -61,15 +64,19 @@ sealed interface JoinedRows<R> {
       StateField<ListState<R>> field,
       StateField<ListState<Long>> deadlines,
       StateField<ListState<Order>> order,
-      StateTtl ttl)
+      boolean expires,
+      boolean showsDeadlines)
       implements JoinedRows<R> {
     private static final Counts ONE = new Counts(1, 0, 0);
 
     @Override
     public StateField<?>[] fields() {
-      return ttl.millis() == 0
-          ? new StateField<?>[] {field}
-          : new StateField<?>[] {field, deadlines, order};
+      return expires ? new StateField<?>[] {field, deadlines, order} : new StateField<?>[] {field};
+    }
+
+    @Override
+    public boolean isEmpty(KeyState<?> state) {
+      return state.get(field).size() == 0;
     }
 
     @Override
@@ -77,7 +84,7 @@ sealed interface JoinedRows<R> {
       ListState<Long> due = state.get(deadlines);
       Order known = state.get(order).first();
       if (known != null && !known.sorted()) {
-        sort(state, null);
+        sort(state);
       }
       for (Long first = due.first(); first != null; first = due.first()) {
         if (first > now) {
@@ -90,23 +97,10 @@ sealed interface JoinedRows<R> {
       return Long.MAX_VALUE;
     }
 
-    @Override
-    public boolean renew(KeyState<?> state, R row) {
-      for (R each : state.get(field)) {
-        if (each.equals(row)) {
-          sort(state, row);
-          return true;
-        }
-      }
-      return false;
-    }
-
-    private void sort(KeyState<?> state, @Nullable R renewed) {
+    private void sort(KeyState<?> state) {
       List<Map.Entry<Long, R>> all = new ArrayList<>();
       Iterator<Long> due = state.get(deadlines).iterator();
       state.get(field).forEach(row -> all.add(Map.entry(due.next(), row)));
-      all.replaceAll(
-          it -> it.getValue().equals(renewed) ? Map.entry(ttl.deadline(), it.getValue()) : it);
       all.sort(Map.Entry.comparingByKey());
       note(state, new Order(all.getLast().getKey(), true));
       state.get(deadlines).clear();
@@ -135,22 +129,30 @@ sealed interface JoinedRows<R> {
     }
 
     @Override
-    public boolean accepts(KeyState<?> state, R row, int weight) {
-      return true;
+    public long find(KeyState<?> state, R row, long deadline) {
+      throw new UnsupportedOperationException("a listed row is never retracted");
     }
 
     @Override
-    public void add(KeyState<?> state, R row, int weight, long partners) {
+    public void add(KeyState<?> state, R row, int weight, long partners, Dates dates, long now) {
       state.get(field).add(row);
-      if (ttl.millis() > 0) {
-        addDeadline(state, ttl.deadline());
+      if (expires) {
+        addDeadline(state, dates.deadline());
       }
+    }
+
+    @Override
+    public void setPartners(KeyState<?> state, R row, long partners) {
+      throw new UnsupportedOperationException("an outer side is never listed");
     }
 
     @Override
     public void forEach(KeyState<?> state, BiConsumer<R, Counts> each) {
       ListState<R> rows = state.get(field);
-      if (rows.size() == 1) { // As on a side with a unique key. It needs no iterator.
+      if (showsDeadlines) {
+        Iterator<Long> due = state.get(deadlines).iterator();
+        rows.forEach(row -> each.accept(row, new Counts(1, 0, due.next())));
+      } else if (rows.size() == 1) { // As on a side with a unique key. It needs no iterator.
         each.accept(Objects.requireNonNull(rows.first()), ONE);
       } else if (rows.size() > 1) {
         rows.forEach(row -> each.accept(row, ONE));
@@ -158,106 +160,60 @@ sealed interface JoinedRows<R> {
     }
   }
 
-  /**
-   * Each distinct row, with its counts. One that is too long for a map's key goes by its digest.
-   */
-  record Counted<R>(
-      StateField<MapState<R, Counts>> rows,
-      StateField<MapState<String, R>> longRows,
-      StateField<MapState<String, Counts>> longCounts,
-      StateTtl ttl)
-      implements JoinedRows<R> {
+  /** Each distinct row, with its counts. Its copies have the deadline of the last to come. */
+  record Counted<R>(RowMap<R, Counts> rows) implements JoinedRows<R> {
     @Override
     public StateField<?>[] fields() {
-      return new StateField<?>[] {rows, longRows, longCounts};
+      return rows.fields();
     }
 
     @Override
-    public boolean accepts(KeyState<?> state, R row, int weight) {
-      return weight > 0
-          || (LongValues.isLong(row)
-              ? state.get(longCounts).containsKey(LongValues.digest(row))
-              : state.get(rows).containsKey(row));
+    public boolean isEmpty(KeyState<?> state) {
+      return rows.isEmpty(state);
     }
 
     @Override
-    public void add(KeyState<?> state, R row, int weight, long partners) {
-      if (!LongValues.isLong(row)) {
-        count(state.get(rows), row, weight, partners);
-        return;
-      }
-      String digest = LongValues.digest(row);
-      if (count(state.get(longCounts), digest, weight, partners) == 0) {
-        state.get(longRows).remove(digest);
-      } else if (weight > 0) {
-        state.get(longRows).put(digest, row);
-      }
+    public long find(KeyState<?> state, R row, long deadline) {
+      Counts counts = rows.get(state, row);
+      return counts == null ? ABSENT : counts.deadline;
+    }
+
+    @Override
+    public void add(KeyState<?> state, R row, int weight, long partners, Dates dates, long now) {
+      rows.update(
+          state,
+          row,
+          before -> {
+            int copies = (before == null ? 0 : before.copies) + weight;
+            long deadline = before == null || weight > 0 ? dates.deadline() : before.deadline;
+            return copies == 0 ? null : new Counts(copies, partners, deadline);
+          });
+    }
+
+    @Override
+    public void setPartners(KeyState<?> state, R row, long partners) {
+      rows.update(
+          state, row, it -> it == null ? null : new Counts(it.copies, partners, it.deadline));
     }
 
     @Override
     public long expire(KeyState<?> state, long now) {
-      return Math.min(
-          expire(state.get(rows), now, _ -> {}),
-          expire(state.get(longCounts), now, state.get(longRows)::remove));
-    }
-
-    @Override
-    public boolean renew(KeyState<?> state, R row) {
-      return LongValues.isLong(row)
-          ? renew(state.get(longCounts), LongValues.digest(row))
-          : renew(state.get(rows), row);
-    }
-
-    private <K> boolean renew(MapState<K, Counts> counts, K key) {
-      Counts known = counts.get(key);
-      if (known != null) {
-        counts.put(key, new Counts(known.copies(), known.partners(), ttl.deadline()));
-      }
-      return known != null;
-    }
-
-    private static <K> long expire(MapState<K, Counts> counts, long now, Consumer<K> removed) {
-      long next = Long.MAX_VALUE;
-      for (Map.Entry<K, Counts> entry : counts) {
-        if (entry.getValue().deadline() > now) {
-          next = Math.min(next, entry.getValue().deadline());
-        } else {
-          counts.remove(entry.getKey());
-          removed.accept(entry.getKey());
-        }
-      }
-      return next;
-    }
-
-    /** Returns how many copies there then are. */
-    private <K> int count(MapState<K, Counts> counts, K key, int weight, long partners) {
-      Counts before = counts.get(key);
-      int copies = (before == null ? 0 : before.copies()) + weight;
-      if (copies == 0) {
-        counts.remove(key);
-      } else {
-        counts.put(
-            key,
-            new Counts(
-                copies,
-                partners,
-                before == null || weight > 0 ? ttl.deadline() : before.deadline()));
-      }
-      return copies;
+      long[] next = {Long.MAX_VALUE};
+      rows.forEach(
+          state,
+          (row, counts) -> {
+            if (counts.deadline > now) {
+              next[0] = Math.min(next[0], counts.deadline);
+            } else {
+              rows.remove(state, row);
+            }
+          });
+      return next[0];
     }
 
     @Override
     public void forEach(KeyState<?> state, BiConsumer<R, Counts> each) {
-      for (Map.Entry<R, Counts> entry : state.get(rows)) {
-        each.accept(entry.getKey(), entry.getValue());
-      }
-      if (state.get(longCounts).isEmpty()) {
-        return;
-      }
-      for (Map.Entry<String, Counts> entry : state.get(longCounts)) {
-        each.accept(
-            Objects.requireNonNull(state.get(longRows).get(entry.getKey())), entry.getValue());
-      }
+      rows.forEach(state, each);
     }
   }
 }

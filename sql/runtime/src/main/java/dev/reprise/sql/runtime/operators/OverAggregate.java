@@ -34,16 +34,14 @@ public record OverAggregate<T, A>(
   public <K, O> Flow<O> byArrival(
       KeyedFlow<K, T> rows, String name, Class<O> resultType, Result<T, A, O> result) {
     StateField<ListState<T>> frame = frame();
-    return ttl.process(
-        rows,
-        withFrame(),
-        name,
-        aggregator.type(),
-        resultType,
+    KeyedFlow.OnRecord<T, A, O> take =
         (row, state, out) -> {
           A totals = enter(row, state, frame);
           out.emit(result.of(row, totals, totals));
-        });
+        };
+    return new ExpiringKeys<>(Incoming.plain(rows), Outgoing.plain(resultType), ttl, take)
+        .keeping(withFrame())
+        .process(name, aggregator.type());
   }
 
   /** Holds each row until the watermark reaches its time. A late row is counted and dropped. */
@@ -56,43 +54,43 @@ public record OverAggregate<T, A>(
     StateField<ListState<T>> frame = frame();
     TimeQueue<T> waiting = new TimeQueue<>("waiting", aggregator.rowType());
     boolean expires = !byRows && preceding != UNBOUNDED;
-    return (expires ? StateTtl.NONE : ttl)
-        .process(
-            rows.keeping(waiting.field()),
-            withFrame(),
-            name,
-            aggregator.type(),
-            resultType,
-            (row, state, _) -> waiting.holdUntilDue(state, time.applyAsLong(row), row),
-            (_, state, out) -> {
-              long now = waiting.firstTime(state);
-              if (now == TimeQueue.NEVER) { // No frame can reach the key's rows any more.
-                state.remove();
-                state.get(frame).clear();
-                aggregator.clearFields(state);
-                return;
-              }
-              while (expires && isBefore(state.get(frame).first(), time, now - preceding)) {
-                leave(state, frame);
-              }
-              List<Map.Entry<T, A>> peers = new ArrayList<>();
-              for (T row = waiting.poll(state, now); row != null; row = waiting.poll(state, now)) {
-                A totals = enter(row, state, frame);
-                if (byRows) {
-                  out.emit(result.of(row, totals, totals));
-                } else {
-                  peers.add(Map.entry(row, totals));
-                }
-              }
-              for (Map.Entry<T, A> peer : peers) {
-                out.emit(
-                    result.of(peer.getKey(), state.orElse(aggregator.empty()), peer.getValue()));
-              }
-              long next = waiting.firstTime(state);
-              if (next != TimeQueue.NEVER || expires) {
-                state.wakeAt(next != TimeQueue.NEVER ? next : now + preceding);
-              }
-            });
+    KeyedFlow.OnRecord<T, A, O> hold =
+        (row, state, _) -> waiting.holdUntilDue(state, time.applyAsLong(row), row);
+    return new ExpiringKeys<>(
+            Incoming.plain(rows.keeping(waiting.field())),
+            Outgoing.plain(resultType),
+            expires ? StateTtl.NONE : ttl,
+            hold)
+        .keeping(withFrame())
+        .onTimer((_, state, out) -> {
+          long now = waiting.firstTime(state);
+          if (now == TimeQueue.NEVER) { // No frame can reach the key's rows any more.
+            state.remove();
+            state.get(frame).clear();
+            aggregator.clearFields(state);
+            return;
+          }
+          while (expires && isBefore(state.get(frame).first(), time, now - preceding)) {
+            leave(state, frame);
+          }
+          List<Map.Entry<T, A>> peers = new ArrayList<>();
+          for (T row = waiting.poll(state, now); row != null; row = waiting.poll(state, now)) {
+            A totals = enter(row, state, frame);
+            if (byRows) {
+              out.emit(result.of(row, totals, totals));
+            } else {
+              peers.add(Map.entry(row, totals));
+            }
+          }
+          for (Map.Entry<T, A> peer : peers) {
+            out.emit(result.of(peer.getKey(), state.orElse(aggregator.empty()), peer.getValue()));
+          }
+          long next = waiting.firstTime(state);
+          if (next != TimeQueue.NEVER || expires) {
+            state.wakeAt(next != TimeQueue.NEVER ? next : now + preceding);
+          }
+        })
+        .process(name, aggregator.type());
   }
 
   private StateField<ListState<T>> frame() {

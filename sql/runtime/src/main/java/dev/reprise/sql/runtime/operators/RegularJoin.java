@@ -4,173 +4,220 @@ import dev.reprise.api.Either;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
-import dev.reprise.api.KeyedFlow;
+import dev.reprise.sql.runtime.Dates;
+import dev.reprise.sql.runtime.operators.DatedRows.Copies;
+import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A join with no bound in time, which keeps every row of both sides. A row of an outer side is
  * given alone while it has no partner, and that result is retracted when one comes.
+ *
+ * <p>A pair has the earlier of its rows' deadlines, and is renewed when that moves.
  */
 public final class RegularJoin {
+  private static final Dates NEVER_EXPIRES = new Dates(0, 0, 0);
+
   private RegularJoin() {}
 
   /**
-   * Either side may update. A retraction of a row that is not there is ignored.
+   * One side's rows.
    *
-   * @param leftCanPair false for a row that needn't be kept, such as one whose key is NULL
-   * @param leftRepeats whether a row that is already there only renews it
+   * @param canPair false for a row that needn't be kept, such as one whose key is NULL
+   * @param distinct whether no two of its rows are equal, and none is retracted
    */
-  public static <K, L, R, O> Flow<O> of(
-      KeyedFlow<K, L> lefts,
-      KeyedFlow<K, R> rights,
-      String name,
-      JoinRule<L, R, O> rule,
-      Predicate<L> leftCanPair,
-      Predicate<R> rightCanPair,
-      StateTtl ttl,
-      boolean leftRepeats,
-      boolean rightRepeats) {
-    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats);
-    return both.process(lefts.connect(rights), name, ttl, both::take);
-  }
+  public record Input<K, I, R>(Incoming<K, I, R> rows, Predicate<R> canPair, boolean distinct) {}
 
-  /** The same, with more rows of either side that only renew those which equal them. */
-  public static <K, L, R, O> Flow<O> of(
-      KeyedFlow<K, L> lefts,
-      KeyedFlow<K, R> rights,
+  /** Either side may update. A retraction of a row that is not there is ignored. */
+  public static <K, A, B, L, R, O, D> Flow<D> of(
+      Input<K, A, L> lefts,
+      Input<K, B, R> rights,
       String name,
       JoinRule<L, R, O> rule,
-      Predicate<L> leftCanPair,
-      Predicate<R> rightCanPair,
-      StateTtl ttl,
-      boolean leftRepeats,
-      boolean rightRepeats,
-      KeyedFlow<K, Either<L, R>> renewals) {
-    var both = Both.of(rule, leftCanPair, rightCanPair, ttl, leftRepeats, rightRepeats);
-    return both.process(
-        lefts.connect(rights).connect(renewals),
+      StateTtl lifetime,
+      Outgoing<O, D> results) {
+    boolean dated = lefts.rows.dated() || rights.rows.dated();
+    StateTtl ttl = lifetime.dated(dated);
+    JoinedRows<L> leftRows = rows("left", lefts, rule, dated, ttl);
+    JoinedRows<R> rightRows = rows("right", rights, rule.mirrored(), dated, ttl);
+    var left = new Side<>(lefts, leftRows, rightRows, rule, ttl, results);
+    var right = new Side<>(rights, rightRows, leftRows, rule.mirrored(), ttl, results);
+    return ttl.sweeping(
+        lefts
+            .rows
+            .records()
+            .connect(rights.rows.records())
+            .keeping(leftRows.fields())
+            .keeping(rightRows.fields()),
         name,
-        ttl,
+        Boolean.class,
+        results.type(),
         (either, state, out) -> {
           switch (either) {
-            case Either.Left(var row) -> both.take(row, state, out);
-            case Either.Right(var row) -> both.renew(row, state);
+            case Either.Left<A, B>(A record) -> left.take(record, state, out);
+            case Either.Right<A, B>(B record) -> right.take(record, state, out);
           }
-        });
+        },
+        (state, now) -> Math.min(leftRows.expire(state, now), rightRows.expire(state, now)));
   }
 
-  private record Both<L, R, O>(Side<L, R, O> left, Side<R, L, O> right) {
-    static <L, R, O> Both<L, R, O> of(
-        JoinRule<L, R, O> rule,
-        Predicate<L> leftCanPair,
-        Predicate<R> rightCanPair,
-        StateTtl ttl,
-        boolean leftRepeats,
-        boolean rightRepeats) {
-      JoinedRows<L> leftRows = JoinedRows.of("left", rule.leftType(), rule.leftOuter(), ttl);
-      JoinedRows<R> rightRows = JoinedRows.of("right", rule.rightType(), rule.rightOuter(), ttl);
-      return new Both<>(
-          new Side<>(leftRows, rightRows, rule, leftCanPair, leftRepeats),
-          new Side<>(rightRows, leftRows, rule.mirrored(), rightCanPair, rightRepeats));
-    }
+  private static <R> JoinedRows<R> rows(
+      String name, Input<?, ?, R> input, JoinRule<R, ?, ?> rule, boolean dated, StateTtl ttl) {
+    JoinedRows<R> plain = JoinedRows.of(name, rule.leftType(), isCounted(rule), ttl, dated);
+    return input.rows.dated() || (dated && isCounted(rule))
+        ? DatedRows.of(name, rule.leftType(), plain, ttl)
+        : plain;
+  }
 
-    <K, T> Flow<O> process(
-        KeyedFlow<K, T> rows,
-        String name,
-        StateTtl ttl,
-        KeyedFlow.OnRecord<T, Boolean, O> onRecord) {
-      return ttl.sweeping(
-          rows.keeping(left.own.fields()).keeping(right.own.fields()),
-          name,
-          Boolean.class,
-          left.rule.resultType(),
-          onRecord,
-          (state, now) -> Math.min(left.own.expire(state, now), right.own.expire(state, now)));
-    }
-
-    void take(Either<L, R> either, KeyState<?> state, Emitter<O> out) {
-      switch (either) {
-        case Either.Left<L, R>(L row) -> left.take(row, state, out);
-        case Either.Right<L, R>(R row) -> right.take(row, state, out);
-      }
-    }
-
-    void renew(Either<L, R> either, KeyState<?> state) {
-      switch (either) {
-        case Either.Left<L, R>(L row) -> left.own.renew(state, row);
-        case Either.Right<L, R>(R row) -> right.own.renew(state, row);
-      }
-    }
+  /** Whether a left row is ever looked for again. An equal row then renews it. */
+  private static boolean isCounted(JoinRule<?, ?, ?> rule) {
+    return rule.leftOuter() || Weights.updates(rule.leftType());
   }
 
   /** One side's view of the join, in which it is the left. */
-  private record Side<L, R, O>(
+  private record Side<I, L, R, O, D>(
+      Input<?, I, L> input,
       JoinedRows<L> own,
       JoinedRows<R> others,
       JoinRule<L, R, O> rule,
-      Predicate<L> canPair,
-      boolean repeats) {
-    void take(L change, KeyState<?> state, Emitter<O> out) {
+      StateTtl ttl,
+      Outgoing<O, D> results) {
+    void take(I record, KeyState<?> state, Emitter<D> out) {
+      L change = input.rows.row().apply(record);
+      Dates given = input.rows.dates().apply(record);
       int weight = Weights.of(change);
       L row = Weights.inserted(change);
-      if (Weights.onlyRenews(change)) {
-        renewWithResults(row, state, out);
+      if (!input.canPair.test(row)) {
+        if (rule.leftOuter() && (results.dated() || given == null || !given.renews())) {
+          out.emit(results.record().of(rule.result().of(row, null, weight), given));
+        }
+        return;
+      }
+      long now = ttl.expires() ? StateTtl.now(state) : 0;
+      Dates dates = ttl.expires() ? ttl.dates(given, now) : NEVER_EXPIRES;
+      if (others instanceof DatedRows<R> rows) {
+        rows.adopt(state);
+      }
+      if (own instanceof DatedRows<L> rows) {
+        rows.adopt(state);
+        if (weight > 0 && onlyRenews(rows, row, given, dates, now, state, out)) {
+          return;
+        }
+      }
+      long deadline = weight > 0 ? dates.deadline() : own.find(state, row, dates.deadline());
+      if (deadline == JoinedRows.ABSENT) {
         return;
       }
       long[] partners = {0};
-      if (repeats || canPair.test(row)) {
-        if ((repeats && own.renew(state, row)) || !own.accepts(state, row, weight)) {
-          return;
-        }
-        others.forEach(
-            state,
-            (other, counts) -> {
-              if (rule.condition().test(row, other)) {
-                partners[0] += counts.copies();
-                pair(row, weight, other, counts, state, out);
-              }
-            });
-        own.add(state, row, weight, rule.leftOuter() ? partners[0] : 0);
-      }
+      others.forEach(
+          state,
+          (other, counts) -> {
+            if (rule.condition().test(row, other)) {
+              partners[0] += counts.copies();
+              pair(row, weight, dates.written(), deadline, other, counts, state, out);
+            }
+          });
+      own.add(state, row, weight, rule.leftOuter() ? partners[0] : 0, dates, now);
       if (rule.leftOuter() && partners[0] == 0) {
-        out.emit(rule.result().of(row, null, weight));
-      }
-    }
-
-    private void renewWithResults(L row, KeyState<?> state, Emitter<O> out) {
-      boolean[] alone = {true};
-      if (canPair.test(row)) {
-        if (!own.renew(state, row)) {
-          return;
-        }
-        others.forEach(
-            state,
-            (other, _) -> {
-              if (rule.condition().test(row, other)) {
-                alone[0] = false;
-                out.emit(rule.result().of(row, other, 0));
-              }
-            });
-      }
-      if (rule.leftOuter() && alone[0]) {
-        out.emit(rule.result().of(row, null, 0));
+        emit(rule.result().of(row, null, weight), dates.written(), deadline, out);
       }
     }
 
     private void pair(
-        L row, int weight, R other, JoinedRows.Counts counts, KeyState<?> state, Emitter<O> out) {
+        L row,
+        int weight,
+        long written,
+        long deadline,
+        R other,
+        JoinedRows.Counts counts,
+        KeyState<?> state,
+        Emitter<D> out) {
       boolean outer = rule.rightOuter();
+      long earlier = Math.min(deadline, counts.deadline());
       for (int i = 0; i < counts.copies(); i++) {
         if (outer && counts.partners() == 0) {
-          out.emit(rule.result().of(null, other, -1));
+          emit(rule.result().of(null, other, -1), written, counts.deadline(), out);
         }
-        out.emit(rule.result().of(row, other, weight));
+        emit(rule.result().of(row, other, weight), written, earlier, out);
         if (outer && counts.partners() + weight == 0) {
-          out.emit(rule.result().of(null, other, 1));
+          emit(rule.result().of(null, other, 1), written, counts.deadline(), out);
         }
       }
       if (outer) {
-        others.add(state, other, 0, counts.partners() + weight);
+        others.setPartners(state, other, counts.partners() + weight);
+      }
+    }
+
+    private void emit(O result, long written, long deadline, Emitter<D> out) {
+      Dates dates = results.dated() ? new Dates(written, deadline, 0) : null;
+      out.emit(results.record().of(result, dates));
+    }
+
+    /**
+     * Renews the copies that an insertion or a renewal stands for, and returns whether that is all.
+     * A {@link Dates#REPEAT} that finds no copy counts as a new row.
+     */
+    private boolean onlyRenews(
+        DatedRows<L> rows,
+        L row,
+        @Nullable Dates given,
+        Dates dates,
+        long now,
+        KeyState<?> state,
+        Emitter<D> out) {
+      boolean all = given == null ? isCounted(rule) : given.equals(Dates.REPEAT);
+      DatedRows.Held held = all || dates.renews() || input.distinct ? rows.get(state, row) : null;
+      if (held == null) {
+        boolean lost = dates.renews() && !all;
+        if (lost && !Weights.updates(rule.resultType())) { // No retraction will miss its pairs.
+          rows.add(state, row, 1, 0, dates, now);
+          renewResults(row, new Copies(1, dates.former(), 0), 0, dates, state, out);
+        }
+        return lost;
+      }
+      long former = held.nearest(dates.former()).deadline();
+      if (!all && !dates.renews() && former <= dates.written()) {
+        return false;
+      }
+      List<Copies> moved =
+          (all ? held.copies() : List.of(new Copies(1, former, 0)))
+              .stream().filter(it -> it.deadline() != dates.deadline()).toList();
+      if (!moved.isEmpty()) {
+        rows.renew(state, row, moved, dates.deadline(), now);
+        moved.forEach(it -> renewResults(row, it, held.partners(), dates, state, out));
+      }
+      return given != null;
+    }
+
+    private void renewResults(
+        L row, Copies moved, long partners, Dates dates, KeyState<?> state, Emitter<D> out) {
+      if (!results.dated()) {
+        return;
+      } else if (rule.leftOuter() && partners == 0) {
+        var renewal = new Dates(dates.written(), dates.deadline(), moved.deadline());
+        repeat(rule.result().of(row, null, 1), renewal, moved.count(), out);
+        return;
+      }
+      others.forEach(
+          state,
+          (other, counts) -> {
+            long former = Math.min(moved.deadline(), counts.deadline());
+            long deadline = Math.min(dates.deadline(), counts.deadline());
+            if (deadline != former && rule.condition().test(row, other)) {
+              var renewal = new Dates(dates.written(), deadline, former);
+              repeat(
+                  rule.result().of(row, other, 1),
+                  renewal,
+                  (long) moved.count() * counts.copies(),
+                  out);
+            }
+          });
+    }
+
+    private void repeat(O result, Dates renewal, long times, Emitter<D> out) {
+      for (long i = 0; i < times; i++) {
+        out.emit(results.record().of(result, renewal));
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.reprise.sql.runtime.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
@@ -14,24 +16,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the first {@code limit} records of each key in some order. If the records are {@link
  * Weighted}, all of them are kept, since any may rise into the top.
- *
- * @param resends whether a top that is renewed is retracted and added again, and not sent with a
- *     weight of 0
  */
 public record TopN<T>(
-    Class<T> type,
-    Sorting<T> sorting,
-    long limit,
-    boolean laterWinsTies,
-    StateTtl ttl,
-    boolean resends) {
+    Class<T> type, Sorting<T> sorting, long limit, boolean laterWinsTies, StateTtl ttl) {
   private static final Cutoff NO_RECORDS = new Cutoff(0, null);
 
   public TopN {
@@ -42,7 +35,7 @@ public record TopN<T>(
 
   /** A top-N in which a tie goes to the record that arrived first. */
   public TopN(Class<T> type, Sorting<T> sorting, long limit) {
-    this(type, sorting, limit, false, StateTtl.NONE, false);
+    this(type, sorting, limit, false, StateTtl.NONE);
   }
 
   /** Makes a result, or null to leave that change out. Ranks start at 1. */
@@ -70,21 +63,19 @@ public record TopN<T>(
       String name,
       Class<O> resultType,
       Deduplication.Result<T, O> result) {
-    return members(records, null, name, resultType, result);
+    return members(Incoming.plain(records), name, Outgoing.plain(resultType), result);
   }
 
-  /** The same, with more records that only renew a key which has an equal one. */
-  public <K, O> Flow<O> members(
-      KeyedFlow<K, T> records,
-      @Nullable KeyedFlow<K, T> repeats,
+  /** Gives the top's members, for records and results that may have dates. */
+  public <K, I, O, D> Flow<D> members(
+      Incoming<K, I, T> records,
       String name,
-      Class<O> resultType,
+      Outgoing<O, D> results,
       Deduplication.Result<T, O> result) {
     return tracking(
         records,
-        repeats,
         name,
-        resultType,
+        results,
         (record, _, kind) -> result.of(record, kind),
         (_, _, entered, left, _, out) -> {
           if (left != null) {
@@ -99,21 +90,16 @@ public record TopN<T>(
   /** Updates each rank whose record has changed. So one record may change {@code limit} results. */
   public <K, O> Flow<O> ranked(
       KeyedFlow<K, T> records, String name, Class<O> resultType, Result<T, O> result) {
-    return ranked(records, null, name, resultType, result);
+    return ranked(Incoming.plain(records), name, Outgoing.plain(resultType), result);
   }
 
-  /** The same, with more records that only renew a key which has an equal one. */
-  public <K, O> Flow<O> ranked(
-      KeyedFlow<K, T> records,
-      @Nullable KeyedFlow<K, T> repeats,
-      String name,
-      Class<O> resultType,
-      Result<T, O> result) {
+  /** Gives the top's ranks, for records and results that may have dates. */
+  public <K, I, O, D> Flow<D> ranked(
+      Incoming<K, I, T> records, String name, Outgoing<O, D> results, Result<T, O> result) {
     return tracking(
         records,
-        repeats,
         name,
-        resultType,
+        results,
         result,
         (moved, size, entered, left, inserted, out) -> {
           List<T> now = new ArrayList<>();
@@ -165,13 +151,7 @@ public record TopN<T>(
               }
             },
             (_, state, out) -> {
-              long rank = 0;
-              for (Map.Entry<byte[], T> entry : state.get(field)) {
-                if (++rank > limit) {
-                  break;
-                }
-                Weights.emit(out, result.of(entry.getValue(), rank, RowKind.INSERT));
-              }
+              emitTop(state.get(field), result, out);
               state.get(field).clear();
               state.remove();
             });
@@ -199,55 +179,29 @@ public record TopN<T>(
     return StateField.sortedMap("rows", byte[].class, type);
   }
 
-  private <K, O> Flow<O> tracking(
-      KeyedFlow<K, T> records,
-      @Nullable KeyedFlow<K, T> repeats,
+  private <K, I, O, D> Flow<D> tracking(
+      Incoming<K, I, T> records,
       String name,
-      Class<O> resultType,
+      Outgoing<O, D> results,
       Result<T, O> result,
       Watcher<T, O> watcher) {
     StateField<SortedMapState<byte[], T>> field = field();
-    KeyedFlow.OnRecord<T, Cutoff, O> renew =
-        (record, state, out) -> {
-          if (placeOf(Weights.inserted(record), state.get(field)) != null && ttl.renew(state)) {
-            resend(state.get(field), result, out);
-          }
-        };
-    return ttl.process(
-        records,
-        repeats,
-        List.of(field),
-        name,
-        Cutoff.class,
-        resultType,
-        (record, state, out) -> {
-          if (Weights.onlyRenews(record)) {
-            renew.handle(record, state, out);
-            return;
-          }
-          Cutoff before = state.get();
-          apply(record, state, field, watcher, out);
-          if (before != null && ttl.prolongs(state, before)) {
-            resend(state.get(field), result, out);
-          }
-        },
-        renew,
-        null);
+    KeyedFlow.OnRecord<T, Cutoff, O> take =
+        (record, state, out) -> apply(record, state, field, watcher, out);
+    return new ExpiringKeys<>(records, results, ttl, take)
+        .keeping(List.of(field))
+        .renewedIf((record, state) -> placeOf(record, state.get(field)) != null)
+        .showing((_, state, out) -> emitTop(state.get(field), result, out))
+        .process(name, Cutoff.class);
   }
 
-  /** The whole top lasts longer now, so later operators' copies of it must too. */
-  private <O> void resend(SortedMapState<byte[], T> rows, Result<T, O> result, Emitter<O> out) {
+  private <O> void emitTop(SortedMapState<byte[], T> rows, Result<T, O> result, Emitter<O> out) {
     long rank = 0;
     for (Map.Entry<byte[], T> entry : rows) {
       if (++rank > limit) {
         break;
       }
-      if (resends) {
-        Weights.emit(out, result.of(entry.getValue(), rank, RowKind.UPDATE_BEFORE));
-        Weights.emit(out, result.of(entry.getValue(), rank, RowKind.UPDATE_AFTER));
-      } else {
-        Weights.renew(out, result.of(entry.getValue(), rank, RowKind.UPDATE_AFTER));
-      }
+      Weights.emit(out, result.of(entry.getValue(), rank, RowKind.INSERT));
     }
   }
 
@@ -262,16 +216,19 @@ public record TopN<T>(
       return;
     }
     Cutoff cutoff = state.orElse(NO_RECORDS);
-    byte[] place =
-        sorting
-            .keyOf(record)
-            .ascending(laterWinsTies ? -cutoff.arrivals() : cutoff.arrivals())
-            .toBytes();
+    SortKey key = sorting.keyOf(record);
+    int sortedBy = key.size();
+    byte[] place = key.ascending(laterWinsTies ? -cutoff.arrivals() : cutoff.arrivals()).toBytes();
     boolean keepsAll = record instanceof Weighted<?>;
     if (!cutoff.admits(place)) {
       if (keepsAll) {
         state.get(field).put(place, record);
         state.set(new Cutoff(cutoff.arrivals() + 1, cutoff.last()));
+      } else if (ttl.expires()
+          && Arrays.mismatch(place, requireNonNull(cutoff.last())) >= sortedBy
+          && record.equals(state.get(field).get(cutoff.last()))) {
+        // It ties with the top's last record and equals it, so it renews the top.
+        state.set(new Cutoff(cutoff.arrivals(), cutoff.last()));
       }
       return;
     }
@@ -281,9 +238,9 @@ public record TopN<T>(
     T left = null;
     if (last != null) {
       left = keepsAll ? rows.get(last) : rows.remove(last);
-      last = Objects.requireNonNull(rows.lowerEntry(last)).getKey();
+      last = requireNonNull(rows.lowerEntry(last)).getKey();
     } else if (rows.size() == limit) {
-      last = Objects.requireNonNull(rows.lastEntry()).getKey();
+      last = requireNonNull(rows.lastEntry()).getKey();
     }
     state.set(new Cutoff(cutoff.arrivals() + 1, last));
     watcher.changed(

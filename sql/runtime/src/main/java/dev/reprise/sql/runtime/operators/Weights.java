@@ -24,18 +24,6 @@ final class Weights {
     return of(row) > 0 ? row : ((Weighted<R>) row).withWeight(1);
   }
 
-  static boolean onlyRenews(Object row) {
-    return of(row) == 0;
-  }
-
-  /** Has later operators keep a result for longer, with no change to their rows or their order. */
-  @SuppressWarnings("unchecked") // As above.
-  static <O> void renew(Emitter<O> out, @Nullable O result) {
-    if (result instanceof Weighted<?> row) {
-      out.emit((O) row.withWeight(0));
-    }
-  }
-
   /** A function that makes results gives null for a change that its consumer has no use for. */
   static <O> void emit(Emitter<O> out, @Nullable O result) {
     if (result != null) {
