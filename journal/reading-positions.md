@@ -22,6 +22,9 @@ No rule can do much better. Let one partition have a then b, and another c then 
 | How does Kafka get it? | A contested epoch is one share. Any other stays parallel. | The shares in parallel, and then one more with the winners. It would keep the speed, and is the next step if contested topics prove common. It needs a second phase in `ParallelSink`, which users' sinks would have to follow. |
 | What does a timer take? | The highest position that its task has had. | The highest among its task's records up to the timer's time, which would also order different tasks' windows. That needs a step for each distinct time that is still open, so it has no bound without thinning. It was not built. |
 
+Two keys may name one row, and only the table knows which. So if its `storedKeys` says that it respells any, the leader reads each key's row once and asks. For a row with several spellings, the value that was read last moves to the end, and the deletions that were read after it follow.
+Moving just the last of all would be wrong: the table ignores a deletion of a spelling that was written over, and the value before it would then be any task's.
+
 The leader's table of keys takes at most an eighth of its heap. An epoch with more keys is gone through once for each range of hashes.
 
 ## Where the work is skipped

@@ -7,6 +7,7 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.sink.CommittedParts;
@@ -36,6 +37,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -97,9 +99,20 @@ class SharedKeysModelTest {
     };
   }
 
+  /** What a place makes of keys that differ only in case. */
+  private enum Spellings {
+    APART,
+    MERGED,
+
+    /** They are merged, but a deletion removes only a row of its own spelling. */
+    SPARED
+  }
+
+  private Spellings spellings = Spellings.APART;
+
   /** Each key's last value, by rows or by messages. */
-  private static final class Place {
-    final Map<String, Integer> values = new TreeMap<>();
+  private final class Place {
+    final Map<String, Row> values = new TreeMap<>();
     final Set<String> ids = new HashSet<>();
 
     void take(TableRow row) {
@@ -122,7 +135,54 @@ class SharedKeysModelTest {
 
     private void put(String id, String key, Integer value) {
       assertThat(ids.add(id)).as(id).isTrue();
-      values.compute(key, (_, _) -> value);
+      String name = spellings == Spellings.APART ? key : key.toLowerCase(Locale.ROOT);
+      if (value != null) {
+        values.put(name, new Row(key, value, false));
+      } else {
+        values.computeIfPresent(
+            name, (_, row) -> spellings == Spellings.SPARED && !row.key.equals(key) ? row : null);
+      }
+    }
+  }
+
+  private class Respelling implements Sink {
+    @Override
+    public List<String> storedKeys(RowSchema schema, List<TableRow> rows) {
+      return spellings == Spellings.APART
+          ? null
+          : rows.stream().map(it -> it.key().toLowerCase(Locale.ROOT)).toList();
+    }
+
+    @Override
+    public void publish(Output output) throws IOException {
+      assertThat(output.parts()).extracting(Part::name).doesNotHaveDuplicates();
+      for (Part part : output.parts()) {
+        if (spellings == Spellings.SPARED) {
+          part.readRows(table::take);
+        } else if (part.schema() != null) {
+          part.readLastRows(table::take);
+        } else {
+          part.readInto(table.messages());
+        }
+      }
+    }
+  }
+
+  /** Its shares land in any order. */
+  private final class Racing extends Respelling implements ParallelSink {
+    private final Random random = new Random(epoch);
+
+    @Override
+    public void publishShares(Output output) throws IOException {
+      List<List<Part>> shares =
+          new ArrayList<>(
+              output.parts().stream().collect(Collectors.groupingBy(Part::share)).values());
+      Collections.shuffle(shares, random);
+      for (Part part : shares.stream().flatMap(List::stream).toList()) {
+        int before = topic.ids.size();
+        part.readInto(topic.messages());
+        assertThat(topic.ids).hasSize(before + (int) part.records());
+      }
     }
   }
 
@@ -135,7 +195,8 @@ class SharedKeysModelTest {
   @MethodSource("seeds")
   void everySinkEndsAsWithOneTask(int seed, @TempDir Path in) throws Exception {
     var random = new Random(seed);
-    boolean asRows = random.nextBoolean();
+    boolean asRows = seed % 4 > 0;
+    spellings = Spellings.values()[Math.max(0, seed % 4 - 1)];
     List<Write> writes = draw(random, in);
     var limits =
         new Worker.Limits(256 << 20, 64 << 20, random.nextBoolean() ? 64 << 20 : 1 << 20, 0);
@@ -156,14 +217,14 @@ class SharedKeysModelTest {
           continue;
         }
         ended = run.commit();
-        publish(run, asRows, random);
+        publish(run);
       }
     }
 
-    Map<String, Integer> right = new TreeMap<>();
-    writes.forEach(it -> right.compute(it.key, (_, _) -> it.deletes ? null : it.value));
+    var right = new Place();
+    writes.forEach(it -> right.put("" + it.value, it.key, it.deletes ? null : it.value));
     for (Place place : List.of(table, topic, rewound)) {
-      assertThat(place.values).isEqualTo(right);
+      assertThat(place.values).isEqualTo(right.values);
     }
     assertThat(topic.ids).hasSameSizeAs(writes).isEqualTo(rewound.ids).containsAll(table.ids);
   }
@@ -174,9 +235,11 @@ class SharedKeysModelTest {
     for (int partition = random.nextInt(3); partition >= 0; partition--) {
       List<String> lines = new ArrayList<>();
       for (int left = 100 + random.nextInt(random.nextBoolean() ? 10_000 : 500); left > 0; left--) {
-        String key = "p" + partition + "k" + random.nextInt(keys);
+        int number = random.nextInt(keys);
         int first = all.size();
         for (int count = 1 + random.nextInt(3); count > 0; count--) {
+          String key =
+              "p" + partition + (number % 2 == 0 && random.nextBoolean() ? "K" : "k") + number;
           all.add(new Write(random.nextInt(50), key, all.size(), random.nextInt(5) == 0));
         }
         lines.add(Json.MAPPER.writeValueAsString(new Writes(all.subList(first, all.size()))));
@@ -186,7 +249,7 @@ class SharedKeysModelTest {
     return all;
   }
 
-  private void publish(LocalPipeline run, boolean asRows, Random random) throws IOException {
+  private void publish(LocalPipeline run) throws IOException {
     var committed =
         new Epoch(++epoch, 1, 0, 1, Epoch.Status.GAP, List.of(), Map.of(), null, 0, 0, 0);
     List<TaskSnapshot> tasks = new ArrayList<>();
@@ -197,32 +260,10 @@ class SharedKeysModelTest {
     if (parts == null) {
       return;
     }
-    StagedOutput.readAll(run.store, parts, rewound.messages());
-    publish(
-        run,
-        parts,
-        output -> {
-          assertThat(output.parts()).extracting(Sink.Part::name).doesNotHaveDuplicates();
-          for (Sink.Part part : output.parts()) {
-            if (asRows) {
-              part.readLastRows(table::take);
-            } else {
-              part.readInto(table.messages());
-            }
-          }
-        });
-    ParallelSink racing =
-        output -> {
-          var shares = output.parts().stream().collect(Collectors.groupingBy(Sink.Part::share));
-          List<List<Sink.Part>> all = new ArrayList<>(shares.values());
-          Collections.shuffle(all, random);
-          for (Sink.Part part : all.stream().flatMap(List::stream).toList()) {
-            int before = topic.ids.size();
-            part.readInto(topic.messages());
-            assertThat(topic.ids).hasSize(before + (int) part.records());
-          }
-        };
-    publish(run, parts, racing);
+    StagedOutput.readAll(
+        run.store, parts, new Respelling(), run.plan.rowsOf("out"), rewound.messages());
+    publish(run, parts, new Respelling());
+    publish(run, parts, new Racing());
   }
 
   /** Each errand goes through JSON, as it does to another node. */

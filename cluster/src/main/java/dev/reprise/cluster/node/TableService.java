@@ -54,7 +54,7 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
     return switch (call.action()) {
       case READ -> new TableCall.Answer(true, place.read(values), 0);
       case LIST_LATER -> {
-        new PublishedValues(store, history, url, call.rows())
+        new PublishedValues(store, history, url, call.rows(), sink)
             .between(call.after(), call.epoch(), values);
         yield new TableCall.Answer(true, "", 0);
       }

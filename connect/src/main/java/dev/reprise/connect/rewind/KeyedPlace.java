@@ -152,7 +152,7 @@ public final class KeyedPlace {
     Instant begun = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     String url = requireNonNull(next.outputs().get(output));
     try (var difference = new TableDifference(COMPARED_BYTES)) {
-      var published = PublishedValues.by(epoch, store, history, output, url, rows);
+      var published = PublishedValues.by(epoch, store, history, output, url, rows, sink);
       compare(published, epoch, url, terms, difference);
       var changes =
           new Undoing(

@@ -1,6 +1,7 @@
 package dev.reprise.connect.rewind;
 
 import dev.reprise.api.connect.RowSchema;
+import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.connect.sink.StagedOutput;
 import dev.reprise.formats.table.StagedRows;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * there, with just these columns. Otherwise a method throws an {@link IllegalArgumentException}
  * that says why.
  */
-public record PublishedValues(Store store, History history, String url, @Nullable OutputRows rows) {
+public record PublishedValues(
+    Store store, History history, String url, @Nullable OutputRows rows, Sink sink) {
   /**
    * Those of the place that was written by the end of an epoch: the one at this URL, or else the
    * output's.
@@ -35,7 +37,8 @@ public record PublishedValues(Store store, History history, String url, @Nullabl
       History history,
       String output,
       String url,
-      @Nullable OutputRows rows) {
+      @Nullable OutputRows rows,
+      Sink sink) {
     Map<String, String> places =
         history
             .epoch(Math.max(epoch, 1))
@@ -47,7 +50,7 @@ public record PublishedValues(Store store, History history, String url, @Nullabl
     if (source == null) {
       throw new IllegalArgumentException("the pipeline did not write there then");
     }
-    return new PublishedValues(store, history, source, rows);
+    return new PublishedValues(store, history, source, rows, sink);
   }
 
   private static Map<String, String> placesOf(History history, Epoch epoch) {
@@ -181,6 +184,8 @@ public record PublishedValues(Store store, History history, String url, @Nullabl
       StagedOutput.readAll(
           store,
           parts,
+          sink,
+          plan.rowsOf(output),
           (id, message) -> {
             if (message.key() != null) {
               taker.take(new KeyValue(id, message));

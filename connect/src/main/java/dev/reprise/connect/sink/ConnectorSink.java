@@ -182,7 +182,8 @@ public final class ConnectorSink implements PartSink {
   private CommittedParts settled(CommittedParts epoch) throws IOException {
     return OutputUrl.parse(to.url()).makesFiles()
         ? epoch
-        : epoch.only(EpochOrder.settle(here.store, threads, epoch.parts()));
+        : epoch.only(
+            EpochOrder.settle(here.store, threads, epoch.parts(), loaded.sink(), epoch.rows()));
   }
 
   @Override

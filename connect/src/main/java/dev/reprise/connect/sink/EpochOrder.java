@@ -1,20 +1,19 @@
 package dev.reprise.connect.sink;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.reprise.data.bytes.Bytes;
-import dev.reprise.store.Checked;
-import dev.reprise.store.Parallel;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.OutputRows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Arranges one output's parts of an epoch so that each key's last row is the one that won the
@@ -22,116 +21,135 @@ import java.util.concurrent.Executor;
  * an extra one at the end. The result is the same whenever it is worked out.
  */
 public final class EpochOrder {
-  /** How many parts' positions are read side by side. */
-  private static final int READ_AT_ONCE = 32;
+  // The rounds in which lines come.
+  private static final int IN_PLACE = 0;
+  private static final int WINNERS = 1;
+  private static final int DELETIONS = 2;
 
-  /** So many bytes of positions may be held, and need not be read again. */
-  private static final long MOST_HELD_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  /** A task's row for one of several spellings. */
+  private record Spelt(
+      int writer, int turn, long position, boolean deletes, OutgoingPart part, int line) {
+    static final Comparator<Spelt> AS_READ =
+        Comparator.comparingLong(Spelt::position).thenComparingInt(Spelt::writer);
 
-  private interface EntryTaker {
-    void take(int writer, OutgoingPart part, KeyPositions.Cursor entry);
+    boolean follows(Spelt other) {
+      return writer == other.writer ? turn > other.turn : AS_READ.compare(this, other) > 0;
+    }
   }
 
-  private final Store store;
-  private final Executor threads;
   private final List<OutgoingPart> parts;
-  private final List<OutgoingPart> positioned;
+  private final StagedPositions positions;
 
-  /** The number of each task that has positions, in the order of the parts. */
-  private final Map<String, Integer> writers = new LinkedHashMap<>();
+  /** For each part, and for each round, the lines that move there. */
+  private final Map<OutgoingPart, List<BitSet>> moved = new IdentityHashMap<>();
 
-  private final Map<StoredObject, byte[]> held = new HashMap<>();
-  private long heldBytes;
-
-  /** The lines that leave each part. */
-  private final Map<OutgoingPart, BitSet> moved = new HashMap<>();
-
-  private EpochOrder(Store store, Executor threads, List<OutgoingPart> parts) {
-    this.store = store;
-    this.threads = threads;
+  private EpochOrder(List<OutgoingPart> parts, StagedPositions positions) {
     this.parts = parts;
-    positioned = parts.stream().filter(it -> it.positions() != null).toList();
-    positioned.forEach(it -> writers.putIfAbsent(it.writer(), writers.size()));
+    this.positions = positions;
   }
 
   /**
    * Returns the parts as a sink is to get them. If any key has several writers, they are all {@link
    * OutgoingPart#contested}, and make one share.
+   *
+   * @param table says which keys of these rows are spellings of one. With neither, no keys are
    */
-  public static List<OutgoingPart> settle(Store store, Executor threads, List<OutgoingPart> parts)
+  public static List<OutgoingPart> settle(
+      Store store,
+      Executor threads,
+      List<OutgoingPart> parts,
+      @Nullable Sink table,
+      @Nullable OutputRows rows)
       throws IOException {
-    var order = new EpochOrder(store, threads, parts);
-    return order.writers.size() < 2 ? parts : order.settle();
-  }
-
-  private List<OutgoingPart> settle() throws IOException {
-    KeyContest contest =
-        KeyContest.among(taker ->
-            forEachEntry((writer, _, it) -> taker.row(writer, it.turn, it.key, it.position)));
-    if (!contest.isContested()) {
+    var positions = new StagedPositions(store, threads, parts);
+    if (!positions.haveSeveralWriters()) {
       return parts;
     }
-    forEachEntry((writer, part, it) -> {
-      if (contest.overtakes(writer, it.turn)) {
-        moved.computeIfAbsent(part, _ -> new BitSet()).set(it.line);
+    Map<Long, Long> spelt =
+        table == null || rows == null || rows.key().isEmpty()
+            ? Map.of()
+            : SpeltKeys.in(positions, store, table, new StagedRows(rows));
+    var order = new EpochOrder(parts, positions);
+    boolean contested = order.moveWinners(spelt);
+    contested |= !spelt.isEmpty() && order.moveSpellings(spelt);
+    return contested ? order.inRounds() : parts;
+  }
+
+  /** Returns whether any key with one spelling had several writers. */
+  private boolean moveWinners(Map<Long, Long> spelt) throws IOException {
+    KeyContest contest =
+        KeyContest.among(taker ->
+            positions.forEach((writer, _, it) -> {
+              if (spelt.isEmpty() || !spelt.containsKey(it.key)) {
+                taker.row(writer, it.turn, it.key, it.position);
+              }
+            }));
+    if (contest.isContested()) {
+      positions.forEach((writer, part, it) -> {
+        if (contest.overtakes(writer, it.turn)) {
+          lines(part, WINNERS).set(it.line);
+        }
+      });
+    }
+    return contest.isContested();
+  }
+
+  /**
+   * Only the table knows whether one spelling's deletion removes another's row. So the winner is
+   * chosen among the values, and all the deletions that were read after it follow it. Returns
+   * whether any such row had several writers.
+   */
+  private boolean moveSpellings(Map<Long, Long> spelt) throws IOException {
+    Map<Long, List<Spelt>> byRow = new HashMap<>();
+    positions.forEach((writer, part, it) -> {
+      Long row = spelt.get(it.key);
+      if (row != null) {
+        byRow
+            .computeIfAbsent(row, _ -> new ArrayList<>())
+            .add(new Spelt(writer, it.turn, it.position, it.deletes, part, it.line));
       }
     });
+    byRow.values().removeIf(all -> all.getFirst().writer == all.getLast().writer);
+    byRow.values().forEach(this::moveLastValue);
+    return !byRow.isEmpty();
+  }
+
+  private void moveLastValue(List<Spelt> all) {
+    Map<Integer, Spelt> lastOfTasks = new HashMap<>();
+    all.stream()
+        .filter(it -> !it.deletes)
+        .forEach(it -> lastOfTasks.merge(it.writer, it, (a, b) -> a.follows(b) ? a : b));
+    lastOfTasks.values().stream()
+        .max(Spelt.AS_READ)
+        .ifPresent(winner -> {
+          lines(winner.part, WINNERS).set(winner.line);
+          all.stream()
+              .filter(it -> it.deletes && it.follows(winner))
+              .forEach(it -> lines(it.part, DELETIONS).set(it.line));
+        });
+  }
+
+  private BitSet lines(OutgoingPart part, int round) {
+    return moved
+        .computeIfAbsent(part, _ -> List.of(new BitSet(), new BitSet(), new BitSet()))
+        .get(round);
+  }
+
+  private List<OutgoingPart> inRounds() {
+    for (OutgoingPart part : parts) {
+      BitSet staying = lines(part, IN_PLACE);
+      staying.set(0, Math.toIntExact(part.records()));
+      staying.andNot(lines(part, WINNERS));
+      staying.andNot(lines(part, DELETIONS));
+    }
     List<OutgoingPart> settled = new ArrayList<>();
-    for (int round = 0; round <= 1; round++) {
+    for (int round : List.of(IN_PLACE, WINNERS, DELETIONS)) {
       for (List<OutgoingPart> group : OutgoingPart.inGroups(parts)) {
-        int its = round;
-        List<OutgoingPart> selected = group.stream().map(it -> select(it, its)).toList();
-        if (selected.stream().anyMatch(it -> it.givenRecords() > 0)) {
-          settled.addAll(selected);
+        if (group.stream().anyMatch(it -> !lines(it, round).isEmpty())) {
+          group.forEach(it -> settled.add(it.only(Selection.of(round, lines(it, round)))));
         }
       }
     }
     return settled;
-  }
-
-  private OutgoingPart select(OutgoingPart part, int round) {
-    BitSet lines = (BitSet) moved.getOrDefault(part, new BitSet()).clone();
-    if (round == 0) {
-      lines.flip(0, Math.toIntExact(part.records()));
-    }
-    return part.only(Selection.of(round, lines));
-  }
-
-  private void forEachEntry(EntryTaker taker) throws IOException {
-    for (int from = 0; from < positioned.size(); ) {
-      int to = from + 1;
-      long bytes = objectOf(positioned.get(from)).length();
-      while (to < positioned.size()
-          && to - from < READ_AT_ONCE
-          && (bytes += objectOf(positioned.get(to)).length()) <= MOST_HELD_BYTES) {
-        to++;
-      }
-      List<OutgoingPart> some = positioned.subList(from, to);
-      List<byte[]> read = Parallel.map(threads, some, this::positionsOf);
-      for (int i = 0; i < some.size(); i++) {
-        OutgoingPart part = some.get(i);
-        hold(objectOf(part), read.get(i));
-        int writer = requireNonNull(writers.get(part.writer()));
-        for (var entry = new KeyPositions.Cursor(Bytes.of(read.get(i))); entry.next(); ) {
-          taker.take(writer, part, entry);
-        }
-      }
-      from = to;
-    }
-  }
-
-  private static StoredObject objectOf(OutgoingPart part) {
-    return requireNonNull(part.positions());
-  }
-
-  private byte[] positionsOf(OutgoingPart part) throws IOException {
-    byte[] bytes = held.get(objectOf(part));
-    return bytes != null ? bytes : Checked.read(store, objectOf(part));
-  }
-
-  private void hold(StoredObject object, byte[] bytes) {
-    if (heldBytes + bytes.length <= MOST_HELD_BYTES && held.putIfAbsent(object, bytes) == null) {
-      heldBytes += bytes.length;
-    }
   }
 }

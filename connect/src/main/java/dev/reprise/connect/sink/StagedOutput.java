@@ -83,12 +83,17 @@ public final class StagedOutput implements EncodedPart {
         .toList();
   }
 
-  /** Gives an output's records of one epoch as its sink gets them. */
-  public static void readAll(Store store, List<OutgoingPart> parts, Sink.Receiver receiver)
+  /** Gives an output's records of one epoch as this sink gets them. */
+  public static void readAll(
+      Store store,
+      List<OutgoingPart> parts,
+      Sink sink,
+      @Nullable OutputRows rows,
+      Sink.Receiver receiver)
       throws IOException {
     var bytes = new FetchedParts(store, new KeptParts(() -> 0));
     for (List<OutgoingPart> group :
-        OutgoingPart.inGroups(EpochOrder.settle(store, Runnable::run, parts))) {
+        OutgoingPart.inGroups(EpochOrder.settle(store, Runnable::run, parts, sink, rows))) {
       OutgoingPart first = group.getFirst();
       if (first.interleaved() == null) {
         first.pass(read(store, first.object(), new ByteWriter()), receiver);

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where several tasks may write one key of an output, so that reading positions must decide between
@@ -18,8 +19,6 @@ import java.util.function.Predicate;
  * @param operators those whose input must come with its positions
  */
 public record SharedKeys(Set<String> outputs, Set<String> operators) {
-  public static final SharedKeys NONE = new SharedKeys(Set.of(), Set.of());
-
   /** A table may take two values of any other type for one key, as it may texts in two cases. */
   private static final Set<RowSchema.TypeName> OF_ONE_SPELLING =
       EnumSet.of(
@@ -62,13 +61,16 @@ public record SharedKeys(Set<String> outputs, Set<String> operators) {
       return writer.ports().stream().filter(it -> it.sink() && it.target().equals(output)).count()
           == ports.size();
     }
-    RowSchema rows = StagedRows.schemaOf(plan.rowsOf(output));
     return ports.size() == 1
         && writer.kind() != Plan.Kind.SOURCE
         && code.keepsRowsOf(writer.name(), output)
-        && (rows == null
-            || rows.key().stream()
-                .map(it -> rows.columns().get(rows.indexOf(it)).type().name())
-                .allMatch(OF_ONE_SPELLING::contains));
+        && hasOneSpelling(StagedRows.schemaOf(plan.rowsOf(output)));
+  }
+
+  private static boolean hasOneSpelling(@Nullable RowSchema rows) {
+    return rows == null
+        || rows.key().stream()
+            .map(it -> rows.columns().get(rows.indexOf(it)).type().name())
+            .allMatch(OF_ONE_SPELLING::contains);
   }
 }

@@ -110,7 +110,7 @@ final class EarlierLines {
           read(at, task, output, table, listener);
         }
         for (OutgoingPart part :
-            EpochOrder.settle(archive.store(), Runnable::run, staged.getValue())) {
+            EpochOrder.settle(archive.store(), Runnable::run, staged.getValue(), null, null)) {
           if (part.selection() != null && part.selection().round() > 0) {
             readAgain(
                 part, part.selection().toBits(), new Route(output, table, part.ids()), listener);
