@@ -355,12 +355,19 @@ public final class DirectoryStore implements RenamingStore {
     sweepDrafts();
     Path draft = newDraftName();
     try {
-      inFolderOf(draft, () -> FileContent.write(draft, name.startsWith(PRIVATE), content));
+      inFolderOf(draft, () -> FileContent.write(draft, permissionsOf(name), content));
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(draft);
       throw e;
     }
     return draft;
+  }
+
+  /** A pipeline's objects hold its records. Other files, such as output, go by the umask alone. */
+  private static String permissionsOf(String name) {
+    return name.startsWith(PRIVATE)
+        ? "rw-------"
+        : name.startsWith(PIPELINES) ? "rw-rw----" : "rw-rw-rw-";
   }
 
   /** Removes what crashed writers left. */

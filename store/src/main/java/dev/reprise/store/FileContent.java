@@ -37,9 +37,11 @@ final class FileContent {
 
   private FileContent() {}
 
-  /** Creates {@code file} with this content, and forces it to disk. */
-  static void write(Path file, boolean secret, ByteBuffer... content) throws IOException {
-    var mode = PosixFilePermissions.fromString(secret ? "rw-------" : "rw-rw-rw-");
+  /**
+   * Creates {@code file} with this content and at most these permissions, and forces it to disk.
+   */
+  static void write(Path file, String permissions, ByteBuffer... content) throws IOException {
+    var mode = PosixFilePermissions.fromString(permissions);
     try (var channel =
         FileChannel.open(
             file, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(mode))) {

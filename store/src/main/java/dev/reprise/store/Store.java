@@ -17,6 +17,9 @@ public interface Store extends AutoCloseable {
   /** The folder for secrets. A directory store lets only their owner read them. */
   String PRIVATE = "private/";
 
+  /** The folder of all pipelines. A directory store lets only their owner and group read them. */
+  String PIPELINES = "pipelines/";
+
   record Listed(String name, long length) {}
 
   /** Where the store is, without credentials. */

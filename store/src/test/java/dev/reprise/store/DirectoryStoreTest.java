@@ -182,6 +182,14 @@ class DirectoryStoreTest {
   }
 
   @Test
+  void aPipelinesObjectsAreClosedToOtherUsers() throws IOException {
+    store.put("pipelines/p/put", ByteBuffer.wrap(TEXT));
+    assertThat(store.create("pipelines/p/created", TEXT)).isTrue();
+    assertThat(mode(root.resolve("pipelines/p/put"))).endsWith("---");
+    assertThat(mode(root.resolve("pipelines/p/created"))).endsWith("---");
+  }
+
+  @Test
   void aDanglingLinkIsNotSilentlyLeftOut() throws IOException {
     Files.createSymbolicLink(Files.createDirectories(root).resolve("input"), dir.resolve("gone"));
     assertThatThrownBy(() -> store.list("", "")).hasMessageContaining("link to nothing");

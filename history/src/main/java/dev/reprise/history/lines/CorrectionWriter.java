@@ -8,6 +8,7 @@ import dev.reprise.api.Message;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.store.Json;
+import dev.reprise.store.Temporary;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Writes corrections as lines of JSON. The file appears under its name whole, or not at all. */
@@ -45,15 +45,15 @@ final class CorrectionWriter implements Closeable {
   }
 
   private final Path file;
-  private final Path unfinished;
+  private final Temporary unfinished;
   private final FileChannel channel;
   private final JsonGenerator json;
 
   CorrectionWriter(Path file) throws IOException {
     this.file = file;
-    this.unfinished = file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID());
-    this.channel =
-        FileChannel.open(unfinished, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    this.unfinished =
+        Temporary.file(file.toAbsolutePath().resolveSibling("."), ".corrections-", ".partial");
+    this.channel = FileChannel.open(unfinished.path(), StandardOpenOption.WRITE);
     this.json = Json.MAPPER.createGenerator(Channels.newOutputStream(channel));
     json.setRootValueSeparator(null);
   }
@@ -147,12 +147,12 @@ final class CorrectionWriter implements Closeable {
   void commit() throws IOException {
     json.flush();
     channel.force(true);
-    Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(unfinished.path(), file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
   public void close() throws IOException {
     json.close();
-    Files.deleteIfExists(unfinished);
+    unfinished.close();
   }
 }

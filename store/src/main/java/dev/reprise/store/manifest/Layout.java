@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import dev.reprise.store.Store;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,7 +20,7 @@ public final class Layout {
   /** What the name of a data object says. */
   public record Data(String name, long attempt, long epoch, Kind kind) {}
 
-  static final String PIPELINES = "pipelines/";
+  static final String PIPELINES = Store.PIPELINES;
   public static final int DIGITS = 10;
 
   private static final Pattern DATA =
