@@ -84,7 +84,10 @@ final class RandomDraws {
     return mix(mix(seed + event * GOLDEN_GAMMA) + draws * GOLDEN_GAMMA);
   }
 
-  /** A kept test has this block in place of the numbers that follow from it, however many. */
+  /**
+   * A bundle of only some events has this block in place of the numbers that follow from it,
+   * however many.
+   */
   private void seed(Cipher aes, long event) {
     if (byEvent) {
       encrypt(aes, event, -1);
@@ -123,7 +126,7 @@ final class RandomDraws {
     return new UUID(drawn.high(), Objects.requireNonNull(drawn.low()));
   }
 
-  /** Production's value, where a kept test has that in place of its seed. */
+  /** Production's value, where a bundle has that in place of its seed. */
   private Origin.Drawn settle(Origin.Drawn derived) {
     Origin.Drawn drawn =
         kept.getOrDefault(

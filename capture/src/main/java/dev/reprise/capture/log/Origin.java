@@ -1,6 +1,9 @@
 package dev.reprise.capture.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -13,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyed whether the seed is a cipher's key, and static initializers take no part in events.
  *     It is false in logs of release 0.2.0
- * @param drawn in a kept test, whose seed is not production's, the values that its events drew
- *     there
+ * @param drawn in a bundle of only some events, whose seed is not production's, the values that
+ *     they drew there
  */
 public record Origin(
     long clock,
@@ -50,9 +53,18 @@ public record Origin(
     return Objects.requireNonNull(drawn);
   }
 
-  /** This one with a new seed, which keeps only these of the old seed's values. */
+  /**
+   * This one with another seed, and only these of the old seed's values. The new seed is a hash of
+   * the old, so it tells nothing of that, and yet is the same each time.
+   */
   public Origin reseeded(List<Drawn> kept) {
-    return new Origin(clock, SEEDS.nextLong(), SEEDS.nextLong(), keyed, kept);
+    byte[] old = ByteBuffer.allocate(2 * Long.BYTES).putLong(seedHigh).putLong(seedLow).array();
+    try {
+      var hash = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(old));
+      return new Origin(clock, hash.getLong(), hash.getLong(), keyed, kept);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
   }
 
   /** The same with only some of the values that were drawn. */

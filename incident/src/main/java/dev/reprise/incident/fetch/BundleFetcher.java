@@ -13,7 +13,9 @@ import dev.reprise.data.json.SchemaJson;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.OutputId;
 import dev.reprise.replay.Progress;
+import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
+import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
@@ -103,12 +105,29 @@ public final class BundleFetcher {
   public static Fetched fetch(Archive archive, Selection selection, Path file, Progress progress)
       throws CannotVerify {
     try {
-      Contents contents = new BundleFetcher(archive, file, progress).fetch(selection);
-      return Fetched.of(file, contents);
+      return Fetched.of(
+          file,
+          selection instanceof Selection.Task
+              ? new BundleFetcher(archive, file, progress).fetch(selection)
+              : fetchWithoutSeeds(archive, selection, file, progress));
     } catch (IllegalArgumentException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);
+    }
+  }
+
+  private static Contents fetchWithoutSeeds(
+      Archive archive, Selection selection, Path file, Progress progress)
+      throws IOException, CannotVerify {
+    new BundleWriter(file).close(); // Refuses a bad path before the work.
+    try (var scratch = new Scratch()) {
+      Path seeded = scratch.file(".bundle");
+      Contents contents = new BundleFetcher(archive, seeded, progress).fetch(selection);
+      try (Bundle bundle = Bundle.open(seeded)) {
+        Seeds.copyWithout(bundle, file, scratch);
+      }
+      return contents;
     }
   }
 

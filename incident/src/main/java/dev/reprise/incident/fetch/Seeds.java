@@ -1,17 +1,18 @@
-package dev.reprise.incident.keep;
-
-import static java.util.Objects.requireNonNull;
+package dev.reprise.incident.fetch;
 
 import dev.reprise.capture.log.Origin;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.Code;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.verify.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,64 +25,95 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Takes production's seeds out of a small bundle, since they give every random value of their
- * epochs, such as other users' tokens. Its own events keep the values that they drew.
+ * Takes production's seeds out of a bundle that has only some of a task's events, since a seed
+ * gives every random value of its epoch, such as other users' tokens. The bundle's own events keep
+ * the values that they drew, which only running their code can tell.
  */
-final class Seeds {
-  private Seeds() {}
+public final class Seeds {
+  private final Map<Origin, Set<Origin.Drawn>> drawn = new HashMap<>();
 
-  static Path withheld(Path file, List<Answers.Supplied> versions, Scratch scratch)
+  /** Copies a bundle that has just been cut from the captures, and still has their seeds. */
+  static void copyWithout(Bundle bundle, Path file, Scratch scratch)
       throws IOException, CannotVerify {
-    Map<Origin, Set<Origin.Drawn>> drawn = new HashMap<>();
-    try (Bundle bundle = Bundle.open(file);
-        ChainParts parts = ChainParts.of(bundle, scratch)) {
-      for (Answers.Supplied code : versions) {
-        Transcript.of(
-            bundle,
-            code.withDrawsHeardBy((origin, value) ->
-                drawn.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(value)),
-            scratch);
-      }
+    try (ChainParts parts = ChainParts.of(bundle, scratch);
+        Code code = Code.of(bundle, scratch)) {
       List<Path> files = new ArrayList<>();
       for (Bundle part : parts.all()) {
-        files.add(reseed(part, drawn, scratch));
+        Path copy = scratch.file(".bundle");
+        if (part.contents().wholeTask()) {
+          part.copyTo(copy, null);
+        } else {
+          var seeds = new Seeds();
+          play(part, seeds.listeningTo(new Answers().givenTo(code)), scratch);
+          seeds.reseed(part, copy);
+        }
+        files.add(copy);
       }
-      return ChainParts.join(files, bundle.contents().output(), scratch);
+      Contents contents = bundle.contents();
+      Contents.Chain chain = contents.chain();
+      if (chain != null) {
+        ChainParts.chain(
+            files, contents.output(), chain.limits(), chain.omitted(), bundle.jars(), file);
+      } else {
+        try (Bundle reseeded = Bundle.open(files.getFirst())) {
+          reseeded.copyWith(file, bundle.jars());
+        }
+      }
     }
   }
 
-  private static Path reseed(Bundle part, Map<Origin, Set<Origin.Drawn>> drawn, Scratch scratch)
-      throws IOException {
-    Path file = scratch.file(".bundle");
+  /** It goes on after a divergence, since later events may still draw as in production. */
+  private static void play(Bundle part, Answers.Supplied code, Scratch scratch) throws IOException {
+    try (var verifier = new Verifier(part, code, scratch)) {
+      verifier.listen((_, _) -> {}).run(part, null);
+    } catch (CannotVerify _) {
+      // Every replay of this code stops at the same place, and says why.
+    }
+  }
+
+  /** The same code, whose every draw is noted, to be kept by {@link #reseed}. */
+  public Answers.Supplied listeningTo(Answers.Supplied code) {
+    return code.withDrawsHeardBy(
+        (origin, value) -> drawn.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(value));
+  }
+
+  /** Copies one operator's bundle without its code, and with other seeds. */
+  public void reseed(Bundle part, Path file) throws IOException {
     try (Tape tape = part.tape();
+        Tape ahead = part.tape();
         var out = new BundleWriter(file)) {
-      while (tape.next() instanceof Frame.Opening opening) {
-        List<Frame> frames = new ArrayList<>();
-        Set<Long> events = new HashSet<>();
-        Frame frame = tape.next();
-        for (; frame instanceof Step step; frame = tape.next()) {
-          frames.add(BundleWriter.copy(step));
-          int count = part.contents().crash() == null ? step.events() : 1;
-          IntStream.range(0, count).forEach(it -> events.add(step.number(it)));
-        }
-        frames.add(requireNonNull(frame));
-        Origin origin = opening.header().origin();
-        // A record that the fix adds may go by the number of an event that is not in the test.
+      for (Frame frame; (frame = tape.next()) != null; ) {
         out.add(
-            origin == null
-                ? opening
-                : opening.from(
-                    origin.reseeded(
-                        drawn.getOrDefault(origin, Set.of()).stream()
-                            .filter(it -> it.event() < 0 || events.contains(it.event()))
-                            .toList())));
-        for (Frame next : frames) {
-          out.add(next);
-        }
+            frame instanceof Frame.Opening opening
+                ? reseeded(opening, eventsOfNextEpoch(ahead, part.contents()))
+                : frame);
       }
       out.addCellsOf(part);
       out.commit(part.contents(), null);
     }
-    return file;
+  }
+
+  private Frame.Opening reseeded(Frame.Opening opening, Set<Long> events) {
+    Origin origin = opening.header().origin();
+    if (origin == null) {
+      return opening;
+    }
+    // A record that a fix adds may go by the number of an event that is not in the bundle.
+    return opening.from(
+        origin.reseeded(
+            drawn.getOrDefault(origin, Set.of()).stream()
+                .filter(it -> it.event() < 0 || events.contains(it.event()))
+                .toList()));
+  }
+
+  private Set<Long> eventsOfNextEpoch(Tape tape, Contents contents) throws IOException {
+    Set<Long> events = new HashSet<>();
+    if (!drawn.isEmpty() && tape.next() instanceof Frame.Opening) {
+      while (tape.next() instanceof Step step) {
+        int count = contents.crash() == null ? step.events() : 1;
+        IntStream.range(0, count).forEach(it -> events.add(step.number(it)));
+      }
+    }
+    return events;
   }
 }

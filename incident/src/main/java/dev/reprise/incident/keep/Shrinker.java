@@ -1,5 +1,6 @@
 package dev.reprise.incident.keep;
 
+import dev.reprise.incident.fetch.Seeds;
 import dev.reprise.incident.trial.EventChanges;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
@@ -10,6 +11,7 @@ import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +109,25 @@ record Shrinker(
 
   /** Without the production data that no version of the code needs. */
   private Path bare(Path file, List<Answers.Supplied> versions) throws IOException, CannotVerify {
-    return Seeds.withheld(TableRows.readBy(file, versions, scratch), versions, scratch);
+    return withoutSeeds(TableRows.readBy(file, versions, scratch), versions, scratch);
+  }
+
+  /** Keeps the random values that any of the versions draws in the bundle's own events. */
+  private static Path withoutSeeds(Path file, List<Answers.Supplied> versions, Scratch scratch)
+      throws IOException, CannotVerify {
+    var seeds = new Seeds();
+    try (Bundle bundle = Bundle.open(file);
+        ChainParts parts = ChainParts.of(bundle, scratch)) {
+      for (Answers.Supplied code : versions) {
+        Transcript.of(bundle, seeds.listeningTo(code), scratch);
+      }
+      List<Path> files = new ArrayList<>();
+      for (Bundle part : parts.all()) {
+        files.add(scratch.file(".bundle"));
+        seeds.reseed(part, files.getLast());
+      }
+      return ChainParts.join(files, bundle.contents().output(), scratch);
+    }
   }
 
   /** Runs both versions as the test would, and returns null unless it would tell them apart. */

@@ -10,6 +10,7 @@ import dev.reprise.effects.code.Reloaded;
 import dev.reprise.incident.Recording;
 import dev.reprise.incident.show.Listing;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
@@ -19,6 +20,7 @@ import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Reviews;
+import dev.reprise.replay.verify.Replay;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
@@ -193,6 +195,33 @@ class LeaksTest {
                 .verdict()
                 .exitCode())
         .isZero();
+  }
+
+  @Test
+  void aBundleOfSomeEventsHasTheirValuesAndNotTheSeed() throws Exception {
+    Origin production = origin(run.fetch(new Selection.Task("notify", 2, 2, 0)));
+    String line = run.find("{\"id\":3,\"to\"").getFirst().id();
+
+    for (Selection some :
+        List.of(
+            new Selection.Key("notify", 2, 2, "team"),
+            new Selection.Output(line),
+            new Selection.Chain(line, null, Selection.Chain.Width.CHEAP))) {
+      Path file = run.fetch(some);
+      assertThat(Replay.run(file, null, null).exitCode()).as("%s", some).isZero();
+      try (Bundle bundle = Bundle.open(file);
+          var scratch = new Scratch();
+          ChainParts parts = ChainParts.of(bundle, scratch)) {
+        for (Bundle part : parts.all()) {
+          assertThat(part.anyFrame(it -> new String(it, UTF_8).contains("" + production.seedLow())))
+              .as("%s", some)
+              .isFalse();
+        }
+      }
+    }
+    assertThat(origin(run.fetch(new Selection.Key("notify", 2, 2, "team"))).drawn())
+        .extracting(Origin.Drawn::event)
+        .containsExactly(1L, 1L);
   }
 
   private static Origin origin(Path file) throws IOException {
