@@ -2,6 +2,7 @@ package dev.reprise.cli;
 
 import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.incident.show.Breakpoint;
@@ -32,7 +33,13 @@ final class Debuggee {
   private Debuggee() {}
 
   /** Returns the exit code. */
-  static int launch(Path bundle, @Nullable Path jar, AnswersOption answers, String event, int port)
+  static int launch(
+      Path bundle,
+      @Nullable Path jar,
+      AnswersOption answers,
+      String event,
+      int port,
+      boolean allowIo)
       throws IOException, InterruptedException {
     if (port < 1 || port > 65_535) {
       throw new IllegalArgumentException("--port takes a number from 1 to 65535");
@@ -59,7 +66,8 @@ final class Debuggee {
             Objects.toString(jar, ""),
             Objects.toString(answers.file, ""),
             event,
-            String.valueOf(port)));
+            String.valueOf(port),
+            String.valueOf(allowIo)));
     command.addAll(answers.parameters);
     Process child = new ProcessBuilder(command).inheritIO().start();
     Runtime.getRuntime().addShutdownHook(new Thread(child::destroyForcibly));
@@ -67,16 +75,19 @@ final class Debuggee {
   }
 
   /**
-   * Takes the bundle, the jar and the answers or empty words, the event, the port and any
-   * parameters.
+   * Takes the bundle, the jar and the answers or empty words, the event, the port, whether I/O is
+   * allowed, and any parameters.
    */
   public static void main(String[] args) {
     Terminal.claimStandardOutput();
+    var io = new IoOption();
+    io.allowed = Boolean.parseBoolean(args[5]);
+    io.confine();
     try {
       Breakpoint.run(
           Path.of(args[0]),
           path(args[1]),
-          Answers.of(path(args[2])).set(Pairs.of("--set", List.of(args).subList(5, args.length))),
+          Answers.of(path(args[2])).set(Pairs.of("--set", List.of(args).subList(6, args.length))),
           args[3],
           id -> pause(id, args[4]));
       System.exit(Exit.OK);

@@ -14,6 +14,7 @@ import dev.reprise.protocol.access.Caller;
 import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.access.Right;
 import dev.reprise.protocol.net.Secret;
+import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.store.FileTrees;
 import dev.reprise.store.Store;
@@ -33,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A node's service for clients and the console. A query that runs a pipeline's code gets a {@link
- * SideProcess}. Unless it is a trial, of which a node runs one at a time, that code is confined.
+ * SideProcess}. That code is confined, unless a trial allows I/O. A node runs one trial at a time.
  */
 final class QueryProcess implements Node.Service {
   private static final long MOST_HEAP_BYTES = 2L << 30;
@@ -176,6 +177,8 @@ final class QueryProcess implements Node.Service {
       var reply = new FileOutputStream(FileDescriptor.out);
       if (!isTrial(request)) {
         Confined.always(call -> giveUp(call, Tunnel.carries(request), reply));
+      } else if (!Remote.allowsIo(request)) {
+        Confined.alwaysToReading(call -> giveUpTrial(call, reply));
       }
       if (Tunnel.carries(request)) {
         Console.readCaptures(store, URI.create(new String(request, UTF_8)), Tunnel.replyOn(reply));
@@ -189,6 +192,14 @@ final class QueryProcess implements Node.Service {
           e.getMessage() == null ? e.toString() : e.getMessage());
     } finally {
       System.exit(exit); // The pipeline's code may have left threads.
+    }
+  }
+
+  private static synchronized void giveUpTrial(String call, OutputStream reply) {
+    try {
+      Remote.refuse(CannotVerify.ofRefused(call), reply);
+    } finally {
+      Runtime.getRuntime().halt(Exit.OK);
     }
   }
 

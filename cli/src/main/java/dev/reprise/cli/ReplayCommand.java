@@ -4,6 +4,7 @@ import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.StoreOption;
 import dev.reprise.cli.terminal.Terminal;
@@ -93,19 +94,21 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Mixin AnswersOption answers;
   @Mixin FormatOption format;
+  @Mixin IoOption io;
   @Mixin StoreOption storeOption;
 
   private long changes;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    io.confine(bundle.toString(), this::say);
     code = PipelineFile.jarOf(code, bundle);
     boolean changed = code != null || !answers.parameters.isEmpty();
     if (diff && !changed) {
       throw new IllegalArgumentException("--diff needs --code JAR or --set KEY=VALUE");
     }
     if (breakAt != null) {
-      int exit = Debuggee.launch(bundle, code, answers, breakAt, port);
+      int exit = Debuggee.launch(bundle, code, answers, breakAt, port, io.allowed);
       if (exit != Exit.OK) {
         return exit == Exit.USAGE || exit == Exit.CANNOT_VERIFY ? exit : Exit.FAILED;
       }

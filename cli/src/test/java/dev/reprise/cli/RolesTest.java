@@ -297,7 +297,8 @@ class RolesTest {
                         Map.of(),
                         new EpochRange(null, null, null, null, null).in(history),
                         false,
-                        null),
+                        null,
+                        false),
                     null,
                     Progress.NONE)));
   }

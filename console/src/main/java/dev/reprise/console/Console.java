@@ -66,7 +66,7 @@ public final class Console implements AutoCloseable {
       PageAddress address = PageAddress.of(target);
       return switch (address.path()) {
         case "/key" -> !(address.get("key") + address.get("output")).isEmpty();
-        case "/bundle" -> !address.get("output").isEmpty();
+        case "/bundle" -> true;
         default -> false;
       };
     } catch (IllegalArgumentException _) {
@@ -96,7 +96,8 @@ public final class Console implements AutoCloseable {
         409,
         "That can't be shown here",
         ("It takes running the pipeline's code again, which may do I/O: it calls %s. `reprise"
-                + " trace` and `reprise fetch` run it on your machine, side effects and all.")
+                + " trace` and `reprise fetch` run it on your machine, side effects and all, if you"
+                + " add --allow-io.")
             .formatted(call));
   }
 

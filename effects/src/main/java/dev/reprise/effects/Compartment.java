@@ -50,6 +50,7 @@ public final class Compartment implements Closeable {
 
   volatile boolean confined;
   volatile boolean mayRead;
+  volatile Confined.@Nullable Policy policy;
 
   public final OwnThreads threads = new OwnThreads();
   public final Residue residue = new Residue();

@@ -11,6 +11,7 @@ import java.net.URL;
 import java.nio.file.OpenOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -19,9 +20,9 @@ import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps code that nobody asked to run from changing anything outside its process. Such code may
- * call only the parts of the JDK that are known to compute and nothing more, so a way out that
- * nobody thought of is closed. It guards against accidents, not against code that means to escape.
+ * Keeps code that is run again from changing anything outside its process. Such code may call only
+ * the parts of the JDK that are known to compute and nothing more, so a way out that nobody thought
+ * of is closed. It guards against accidents, not against code that means to escape.
  */
 public final class Confined {
   /** Thrown in place of the call. */
@@ -97,19 +98,63 @@ public final class Confined {
   private static final Pattern LOGGER =
       Pattern.compile("\\b(org\\.apache\\.(logging\\.)?log4j|ch\\.qos\\.logback|org\\.slf4j)\\.");
 
-  private static volatile @Nullable Consumer<String> onAnyRefusal;
+  /** What else a command that a user runs may call: it changes nothing outside the process. */
+  private static final Pattern STAYS_IN_PROCESS =
+      Pattern.compile(
+          "java\\.io\\.ObjectInputStream\\..*|java\\.util\\.zip\\.ZipFile\\.<init>"
+              + "|java\\.util\\.logging\\.LogManager\\.get\\w+|java\\.nio\\.file\\.Path\\.toRealPath"
+              + "|java\\.nio\\.(channels\\.Channels|file\\.attribute\\.(BasicFileAttributes|FileTime))\\..*"
+              + "|javax\\.xml\\.parsers\\.\\w+\\.parse"
+              + "|java\\.lang\\.management\\..*|javax\\.management\\.(openmbean\\.)?[\\w$]+\\.[\\w<>]+");
+
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  /** How all the code of a process is confined. */
+  record Policy(boolean mayRead, Consumer<String> onRefusal) {}
+
+  private static volatile @Nullable Policy ofProcess;
 
   private Confined() {}
 
   /** Confines all code that this process loads from now on, and hears of each call it refuses. */
   public static void always(Consumer<String> onRefusal) {
-    onAnyRefusal = onRefusal;
+    ofProcess = new Policy(false, onRefusal);
   }
 
-  /** For a loader that checks its classes' calls. */
-  public static void confine(Compartment code) {
-    code.confined = true;
-    XmlFetches.watch();
+  /** As {@link #always}, but the code may read this machine's files, and ask about the machine. */
+  public static void alwaysToReading(Consumer<String> onRefusal) {
+    ofProcess = new Policy(true, onRefusal);
+  }
+
+  /**
+   * Confines a loader's code if it asks for that, or if the whole process is confined. Only a
+   * loader that has asked is left to deal with its own refusals.
+   *
+   * @return whether the loader must check its classes' calls
+   */
+  public static boolean confine(Compartment code, boolean asked) {
+    code.policy = asked ? null : ofProcess;
+    code.confined = asked || code.policy != null;
+    if (code.confined) {
+      XmlFetches.watch();
+    }
+    return code.confined;
+  }
+
+  /** The lines of a pipeline's own jar that this thread is in, innermost first. */
+  public static List<String> callers() {
+    return STACK.walk(frames ->
+        frames
+            .filter(it -> it.getDeclaringClass().getClassLoader() instanceof Compartment.Owner)
+            .map(it ->
+                "%s.%s(%s:%s)"
+                    .formatted(
+                        it.getClassName(),
+                        it.getMethodName(),
+                        it.getFileName(),
+                        it.getLineNumber()))
+            .toList());
   }
 
   /** From now on, the checks in the code's classes let every call through. */
@@ -130,11 +175,14 @@ public final class Confined {
   }
 
   private static boolean mayRead(Lookup caller) {
-    return Compartment.of(caller).mayRead && LOGGER.matcher(caller.lookupClass().getName()).find();
+    Compartment code = Compartment.of(caller);
+    return readsFreely(code)
+        || (code.mayRead && LOGGER.matcher(caller.lookupClass().getName()).find());
   }
 
-  public static boolean isAlways() {
-    return onAnyRefusal != null;
+  private static boolean readsFreely(Compartment code) {
+    Policy policy = code.policy;
+    return policy != null && policy.mayRead;
   }
 
   /** Takes a method as in {@code java/lang/Math.abs(I)I}. */
@@ -156,16 +204,19 @@ public final class Confined {
       return;
     }
     Compartment code = Compartment.of(caller);
-    if (!mayRead(caller) || !ONLY_READS.matcher(call).matches()) {
+    boolean harmless =
+        (mayRead(caller) && ONLY_READS.matcher(call).matches())
+            || (readsFreely(code) && STAYS_IN_PROCESS.matcher(call).matches());
+    if (!harmless) {
       refuse(call, code);
     }
   }
 
   static void refuse(String call, Compartment caller) {
     caller.refuse(call);
-    Consumer<String> listener = onAnyRefusal;
-    if (listener != null) {
-      listener.accept(call);
+    Policy policy = caller.policy;
+    if (policy != null) {
+      policy.onRefusal.accept(call);
     }
     throw new Refused(call);
   }
@@ -203,7 +254,7 @@ public final class Confined {
 
   public static void checkMode(int mode, Lookup caller) {
     if (!isReleased(caller) && (mode & ZipFile.OPEN_DELETE) != 0) {
-      refuse("java.util.jar.JarFile with OPEN_DELETE", Compartment.of(caller));
+      refuse("java.util.zip.ZipFile with OPEN_DELETE", Compartment.of(caller));
     }
   }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param answers as in a file of {@link Answers}
  * @param corrections whether they are wanted
  * @param urls null up to release 0.5.0
+ * @param allowIo whether the code may repeat its side effects
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record TrialOrder(
@@ -29,7 +30,8 @@ public record TrialOrder(
     Map<String, String> parameters,
     EpochRange.Chosen range,
     boolean corrections,
-    @Nullable GivenUrls urls) {
+    @Nullable GivenUrls urls,
+    boolean allowIo) {
   public Trial run(Store store, Path correctionsFile, Scratch scratch, Progress progress)
       throws CannotVerify {
     try {

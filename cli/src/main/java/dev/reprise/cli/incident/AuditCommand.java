@@ -2,6 +2,7 @@ package dev.reprise.cli.incident;
 
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.incident.audit.Auditor;
@@ -19,9 +20,11 @@ import picocli.CommandLine.Mixin;
     footer = {"", "Example:", "  reprise audit eta"})
 public final class AuditCommand extends PipelineCommand {
   @Mixin FormatOption format;
+  @Mixin IoOption io;
 
   @Override
   protected int run(Store store) throws Exception {
+    io.confine(name, verdict -> Terminal.print(format.of(verdict)));
     var summary =
         Auditor.audit(
             store,

@@ -1,6 +1,7 @@
 package dev.reprise.cli.incident;
 
 import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.NearStoreOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.ProgressNotes;
@@ -99,9 +100,11 @@ public final class FetchCommand extends PipelineCommand {
   Path file;
 
   @Mixin NearStoreOption near;
+  @Mixin IoOption io;
 
   @Override
   protected int run(Store store) throws Exception {
+    io.confine();
     BundleFetcher.Fetched fetched =
         near.remote(store, name).fetch(selection(), file, new ProgressNotes());
     Terminal.print(fetched);

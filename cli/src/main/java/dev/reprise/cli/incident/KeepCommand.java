@@ -3,6 +3,7 @@ package dev.reprise.cli.incident;
 import dev.reprise.cli.sql.PipelineFile;
 import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.Terminal;
@@ -67,9 +68,11 @@ public final class KeepCommand implements Callable<Integer> {
   List<String> pseudonyms = new ArrayList<>();
 
   @Mixin AnswersOption answers;
+  @Mixin IoOption io;
 
   @Override
   public Integer call() throws Exception {
+    io.confine();
     if (code == null && answers.parameters.isEmpty()) {
       throw new IllegalArgumentException("give the fix, with --code FIXED.jar or --set KEY=VALUE");
     }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.reprise.cli.terminal.EmptyFolder;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.KeysOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.ProgressNotes;
@@ -23,6 +24,7 @@ import dev.reprise.history.Trial;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Verdict;
+import dev.reprise.store.FileTrees;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
@@ -75,15 +77,17 @@ public final class RepairCommand extends PipelineCommand {
   private @Nullable Map<String, KeyMeaning> meanings;
 
   /** When this command stopped the pipeline, if it did. */
-  private @Nullable Instant stoppedAt;
+  private volatile @Nullable Instant stoppedAt;
 
   @Option(names = "-o", required = true, paramLabel = "DIR", description = "A new or empty folder.")
   Path folder;
 
   @Mixin FormatOption format;
+  @Mixin IoOption io;
 
   @Override
   protected int run(Store store) throws CannotVerify, IOException {
+    io.confine(name, verdict -> giveUp(store, verdict));
     if (options.from == null && options.fromEpoch == null) {
       throw new IllegalArgumentException(
           "say where the bug first took effect, or any time before, with --from or --from-epoch");
@@ -126,7 +130,7 @@ public final class RepairCommand extends PipelineCommand {
             name,
             subject,
             range,
-            EmptyFolder.create(folder),
+            FileTrees.createPrivate(EmptyFolder.create(folder)),
             stop || apply ? () -> stop(store) : null,
             new ProgressNotes());
     String more = options.kept.stream().map(it -> " --keep-state " + it).collect(joining());
@@ -170,6 +174,15 @@ public final class RepairCommand extends PipelineCommand {
       }
       return whole;
     }
+  }
+
+  private void giveUp(Store store, Verdict verdict) {
+    try {
+      resume(store);
+    } catch (IOException e) {
+      Terminal.note("reprise: %s; run `reprise resume %s`".formatted(e.getMessage(), name));
+    }
+    Terminal.print(format.of(verdict));
   }
 
   /** If the repair has failed, the pipeline goes on as it was. */

@@ -2,6 +2,7 @@ package dev.reprise.cli.incident;
 
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.NearStoreOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.ProgressNotes;
@@ -90,9 +91,11 @@ public final class TraceCommand extends PipelineCommand {
   @Mixin SpanOption when;
   @Mixin FormatOption format;
   @Mixin NearStoreOption near;
+  @Mixin IoOption io;
 
   @Override
   protected int run(Store store) throws Exception {
+    io.confine();
     if (id != null && key == null && operator == null && when.at == null && page() == null) {
       return trace(near.remote(store, name), id);
     } else if (key != null && id == null && epochs == null) {

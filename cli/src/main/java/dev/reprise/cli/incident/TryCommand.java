@@ -1,6 +1,7 @@
 package dev.reprise.cli.incident;
 
 import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.Terminal;
@@ -72,9 +73,11 @@ public final class TryCommand extends PipelineCommand {
   boolean onNode;
 
   @Mixin FormatOption format;
+  @Mixin IoOption io;
 
   @Override
   protected int run(Store store) throws CannotVerify, IOException {
+    io.confine(name, verdict -> Terminal.print(format.of(verdict)));
     var range = new EpochRange(options.from, to, options.fromEpoch, toEpoch, epochs);
     History history = Archive.open(store, name).history();
     Trial.checkNew(corrections);
@@ -103,7 +106,8 @@ public final class TryCommand extends PipelineCommand {
             options.answers.read().parameters(),
             range.in(history),
             corrections != null,
-            options.urls(history));
+            options.urls(history),
+            io.allowed);
     try (var client = ClusterClient.connect(store)) {
       return new Remote(store, name, client::query).trial(order, corrections, new ProgressNotes());
     }

@@ -2,6 +2,7 @@ package dev.reprise.cli.operate;
 
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.StoreOption;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
@@ -46,9 +47,13 @@ public final class ApplyCommand implements Callable<Integer> {
 
   @Mixin StoreOption storeOption;
   @Mixin FormatOption format;
+  @Mixin IoOption io;
 
   @Override
   public Integer call() throws IOException {
+    if (tries) {
+      io.confine();
+    }
     List<Declaration> declared = DeclarationFiles.read(files);
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {

@@ -69,11 +69,12 @@ final class Confinement {
     }
   }
 
-  /** Two calls that read can also be told to delete. */
+  /** Some calls that read can also be told to delete. */
   private static void checkMode(String call, CodeBuilder code) {
     if (call.startsWith("java/nio/file/Files.newInputStream(")) {
       callChecker(code.dup(), "checkOptions", ClassDesc.of(OpenOption.class.getName()).arrayType());
-    } else if (call.startsWith("java/util/jar/JarFile.<init>(Ljava/io/File;ZI")) {
+    } else if (call.startsWith("java/util/jar/JarFile.<init>(Ljava/io/File;ZI")
+        || call.startsWith("java/util/zip/ZipFile.<init>(Ljava/io/File;I")) {
       callChecker(call.endsWith("I)V") ? code.dup() : code.dup2().pop(), "checkMode", CD_int);
     }
   }

@@ -52,10 +52,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   public RedirectingLoader(boolean confined, URL... jars) {
     super("pipeline", jars, new ApiOnly());
     open = new OpenJars(jars);
-    this.confined = confined || Confined.isAlways();
-    if (this.confined) {
-      Confined.confine(compartment);
-    }
+    this.confined = Confined.confine(compartment, confined);
   }
 
   private static byte[] ownPoll() {

@@ -219,13 +219,22 @@ public record Remote(Store store, String pipeline, Node node) {
 
   /** Whether a request may run a pipeline's code, which a node's own JVM must not. */
   public static boolean runsCode(byte[] request) throws IOException {
-    Request asked = Json.parse(request, Request.class);
-    return !(asked instanceof Find || asked instanceof FetchKey);
+    return !(Json.parse(request, Request.class) instanceof Find);
   }
 
   /** Whether it runs a client's code, on every core. */
   public static boolean isTrial(byte[] request) throws IOException {
     return Json.parse(request, Request.class) instanceof Try;
+  }
+
+  /** Whether its client lets the code repeat its side effects, on the node. */
+  public static boolean allowsIo(byte[] request) throws IOException {
+    return Json.parse(request, Request.class) instanceof Try(var order) && order.allowIo();
+  }
+
+  /** Ends a reply that another thread may be in the middle of. */
+  public static void refuse(CannotVerify why, OutputStream reply) {
+    new Replies(reply).send(new Refused(false, String.valueOf(why.getMessage())));
   }
 
   private DataInputStream ask(Request request) throws IOException {
@@ -252,7 +261,7 @@ public record Remote(Store store, String pipeline, Node node) {
 
   /** Answers a request on a node. It only reads the store. */
   public static void serve(Store store, byte[] request, OutputStream reply) throws IOException {
-    var replies = new Replies(new DataOutputStream(reply));
+    var replies = new Replies(reply);
     try {
       switch (Json.parse(request, Request.class)) {
         case Find(String pipeline, var query) ->
@@ -301,19 +310,21 @@ public record Remote(Store store, String pipeline, Node node) {
   }
 
   private static final class Replies implements Progress {
-    final DataOutputStream out;
+    final OutputStream out;
     private long lastProgress = System.nanoTime();
 
-    Replies(DataOutputStream out) {
+    Replies(OutputStream out) {
       this.out = out;
     }
 
-    synchronized void send(Reply reply) {
+    void send(Reply reply) {
       try {
         byte[] json = Json.bytes(reply);
-        out.writeInt(json.length);
-        out.write(json);
-        out.flush();
+        synchronized (out) {
+          new DataOutputStream(out).writeInt(json.length);
+          out.write(json);
+          out.flush();
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
