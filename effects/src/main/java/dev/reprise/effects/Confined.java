@@ -104,6 +104,8 @@ public final class Confined {
           "java\\.io\\.ObjectInputStream\\..*|java\\.util\\.zip\\.ZipFile\\.<init>"
               + "|java\\.util\\.logging\\.LogManager\\.get\\w+|java\\.nio\\.file\\.Path\\.toRealPath"
               + "|java\\.nio\\.(channels\\.Channels|file\\.attribute\\.(BasicFileAttributes|FileTime))\\..*"
+              + "|jdk\\.internal\\.misc\\.Unsafe\\..*|jdk\\.jfr\\.(Event\\..*|FlightRecorder\\.isAvailable)"
+              + "|java\\.lang\\.foreign\\.(Arena|Memory(Segment|Layout)|ValueLayout[\\w$]*)\\..*"
               + "|javax\\.xml\\.parsers\\.\\w+\\.parse"
               + "|java\\.lang\\.management\\..*|javax\\.management\\.(openmbean\\.)?[\\w$]+\\.[\\w<>]+");
 
