@@ -13,4 +13,6 @@
 
 **What was left out.** Commands let code read local files, which samples don't. A read changes nothing, and refusing it would have cost every pipeline with a file of settings its replays. JUnit tests stay unconfined, since a kept test of 0.6.0 that loads native code or logs to a file would begin to fail, and its classes are the test's own.
 
+**What failed on the way.** Netty's buffers could not be loaded, since they probe the JVM and call `mkdirs` on the temporary folder. So calls that name only the code's own temporary files are let through.
+
 **Cost.** One operator that does I/O stops a whole `audit`, and one pipeline a whole `apply --try`.

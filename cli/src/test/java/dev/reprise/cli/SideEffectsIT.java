@@ -70,7 +70,7 @@ class SideEffectsIT {
     Shell.Result refused = run(command.replace("LINE", line)).exitedWith(Exit.CANNOT_VERIFY);
 
     assertThat(refused.out() + refused.err())
-        .contains("java.io.FileWriter.<init>", "Notifying.greet(Notifying.java:38)", "--allow-io");
+        .contains("java.io.FileWriter.<init>", "Notifying.greet(Notifying.java:41)", "--allow-io");
     assertThat(sent).hasContent(before);
     assertThat(dir.resolve("refused.bundle")).doesNotExist();
   }

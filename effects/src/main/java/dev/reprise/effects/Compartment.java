@@ -49,6 +49,7 @@ public final class Compartment implements Closeable {
   public volatile boolean hasNeighbours;
 
   volatile boolean confined;
+  final OwnFiles files = new OwnFiles();
   volatile boolean mayRead;
   volatile Confined.@Nullable Policy policy;
 
@@ -176,6 +177,7 @@ public final class Compartment implements Closeable {
     if (folder == null && !closed) {
       try {
         folder = Files.createTempDirectory("reprise-pipeline-");
+        files.add(folder);
         folder.toFile().deleteOnExit(); // A test's copy is never closed.
         properties.setProperty(TEMPORARY, folder.toString());
       } catch (IOException e) {

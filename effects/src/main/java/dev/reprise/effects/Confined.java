@@ -106,8 +106,17 @@ public final class Confined {
               + "|java\\.nio\\.(channels\\.Channels|file\\.attribute\\.(BasicFileAttributes|FileTime))\\..*"
               + "|jdk\\.internal\\.misc\\.Unsafe\\..*|jdk\\.jfr\\.(Event\\..*|FlightRecorder\\.isAvailable)"
               + "|java\\.lang\\.foreign\\.(Arena|Memory(Segment|Layout)|ValueLayout[\\w$]*)\\..*"
+              // Opening a file is what is checked.
+              + "|java\\.(io\\.(File(OutputStream|Writer)|RandomAccessFile)"
+              + "|nio\\.channels\\.(File|SeekableByte)Channel)\\.(?!open)\\w+"
               + "|javax\\.xml\\.parsers\\.\\w+\\.parse"
               + "|java\\.lang\\.management\\..*|javax\\.management\\.(openmbean\\.)?[\\w$]+\\.[\\w<>]+");
+
+  /** Calls that touch no file but those in their operands. */
+  private static final Pattern TAKES_FILES =
+      Pattern.compile(
+          "java\\.(io\\.File|nio\\.file\\.Files)\\.\\w+|java\\.nio\\.channels\\.FileChannel\\.open"
+              + "|java\\.io\\.(File(OutputStream|Writer)|RandomAccessFile|Print(Stream|Writer))\\.<init>");
 
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
@@ -124,7 +133,10 @@ public final class Confined {
     ofProcess = new Policy(false, onRefusal);
   }
 
-  /** As {@link #always}, but the code may read this machine's files, and ask about the machine. */
+  /**
+   * As {@link #always}, but the code may read this machine's files, ask about the machine, and
+   * write temporary files of its own.
+   */
   public static void alwaysToReading(Consumer<String> onRefusal) {
     ofProcess = new Policy(true, onRefusal);
   }
@@ -211,6 +223,30 @@ public final class Confined {
             || (readsFreely(code) && STAYS_IN_PROCESS.matcher(call).matches());
     if (!harmless) {
       refuse(call, code);
+    }
+  }
+
+  /** Whether a method, named as for {@link #refuse}, needs {@link #checkFiles} in its place. */
+  public static boolean takesFiles(String call) {
+    return TAKES_FILES.matcher(call).matches() && !ONLY_READS.matcher(call).matches();
+  }
+
+  public static boolean makesTemporary(String call) {
+    return OwnFiles.makesTemporary(call);
+  }
+
+  /** As {@link #refuse}, but a user's command lets code do as it likes with its temporary files. */
+  public static void checkFiles(String call, @Nullable Object[] operands, Lookup caller) {
+    Compartment code = Compartment.holding(caller);
+    if (!readsFreely(code) || !code.files.covers(call, operands)) {
+      refuse(call, caller);
+    }
+  }
+
+  public static void noteTemporary(Object made, Lookup caller) {
+    Compartment code = Compartment.holding(caller);
+    if (readsFreely(code)) {
+      code.files.add(made);
     }
   }
 

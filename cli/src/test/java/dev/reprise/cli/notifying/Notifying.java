@@ -8,7 +8,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Reads a greeting from a file. If it has a file to tell, it adds a line there for each scan. */
+/**
+ * Reads a greeting from a file, through temporary ones. If it has a file to tell, it adds a line
+ * there for each scan.
+ */
 public final class Notifying implements PipelineDefinition {
   public record Scan(String depot, String parcel) {}
 
@@ -33,7 +36,7 @@ public final class Notifying implements PipelineDefinition {
 
   private static String greet(String greeting, String sent, Scan scan) {
     try {
-      String text = Files.readString(Path.of(greeting));
+      String text = byWayOfTemporaryFiles(Files.readString(Path.of(greeting)));
       if (!sent.equals("nowhere")) {
         try (var file = new FileWriter(sent, StandardCharsets.UTF_8, true)) {
           file.write(scan.parcel() + "\n");
@@ -43,5 +46,15 @@ public final class Notifying implements PipelineDefinition {
     } catch (IOException | Error e) { // As code does that carries on without its other system.
       return "failed";
     }
+  }
+
+  private static String byWayOfTemporaryFiles(String text) throws IOException {
+    Path first = Files.writeString(Files.createTempFile("greeting", ""), text);
+    Path second = Files.move(first, Path.of(System.getProperty("java.io.tmpdir"), "greeting"));
+    try (var file = new FileWriter(second.toString(), StandardCharsets.UTF_8, true)) {
+      file.write("!");
+    }
+    String read = Files.readString(second);
+    return second.toFile().delete() ? read : "";
   }
 }
