@@ -18,13 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ConnectionPool {
   private static final Map<Object, ConnectionPool> OPEN = new HashMap<>();
 
-  /** A statement that the server kept would keep its parameters' types when a column's changed. */
-  private static final Map<String, String> OPTIONS =
-      Map.of("stringtype", "unspecified", "prepareThreshold", "0");
-
-  private static final String SETTINGS =
-      "SET timezone = 'UTC'; SET extra_float_digits = 1; SET bytea_output = hex; SET array_nulls ="
-          + " on";
+  private static final Map<String, String> OPTIONS = Map.of("stringtype", "unspecified");
 
   interface Query<T> {
     T on(Connection connection) throws SQLException;
@@ -107,12 +101,12 @@ final class ConnectionPool {
     var preferring = new HashMap<>(OPTIONS);
     preferring.put("targetServerType", "preferPrimary");
     try {
-      return url.connect(preferring, SETTINGS);
+      return url.connect(preferring);
     } catch (SQLException e) {
       if (!Sql.reason(e).contains("preferPrimary")) {
         throw e;
       }
-      return url.connect(OPTIONS, SETTINGS); // Only then does the driver say why a server refuses.
+      return url.connect(OPTIONS); // Only then does the driver say why a server refuses.
     }
   }
 

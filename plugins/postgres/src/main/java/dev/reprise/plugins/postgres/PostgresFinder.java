@@ -26,6 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a lookup from a table or a view. */
 final class PostgresFinder implements RowFinder {
+  /** They go with each query, in its transaction, as a pooler may lend the session to others. */
+  private static final String SETTINGS =
+      """
+      SELECT set_config('timezone', 'UTC', true), set_config('extra_float_digits', '1', true),
+        set_config('bytea_output', 'hex', true), set_config('array_nulls', 'on', true);
+      """;
+
   private final TableUrl url;
   private final ConnectionPool pool;
   private final RowSchema question;
@@ -174,8 +181,7 @@ final class PostgresFinder implements RowFinder {
     }
     return ask(connection -> {
       try {
-        // A column of JSON keeps its own line ends, which stand between its tokens.
-        return Sql.query(connection, query, row -> row.getString(1).replace('\n', ' '), texts);
+        return answers(connection, query, texts);
       } catch (SQLException e) {
         if (Sql.errorClass(e).equals("22") && !fitColumns(connection, texts)) {
           return List.of();
@@ -183,6 +189,13 @@ final class PostgresFinder implements RowFinder {
         throw e;
       }
     });
+  }
+
+  /** A column of JSON keeps its own line ends, which stand between its tokens. */
+  private static List<String> answers(Connection connection, String query, Object[] texts)
+      throws SQLException {
+    return Sql.query(
+        connection, SETTINGS + query, row -> row.getString(1).replace('\n', ' '), texts);
   }
 
   /** The server does not read 5.0 as a whole number. */
@@ -200,7 +213,7 @@ final class PostgresFinder implements RowFinder {
   /** No row has a value that its column's type can't hold, such as text that is no UUID. */
   private boolean fitColumns(Connection connection, Object[] texts) throws SQLException {
     try {
-      Sql.texts(connection, query + " LIMIT 0", texts);
+      answers(connection, query + " LIMIT 0", texts);
       return true;
     } catch (SQLException e) {
       if (Sql.errorClass(e).equals("22")) {

@@ -51,10 +51,15 @@ final class Sql {
     }
   }
 
+  /** Of several statements, which are one transaction at least, it gives the last one's rows. */
   static <T> List<T> query(Connection connection, String sql, RowMapper<T> mapper, Object... values)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql);
-        ResultSet rows = bind(statement, values).executeQuery()) {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      bind(statement, values).execute();
+      ResultSet rows = statement.getResultSet();
+      while (statement.getMoreResults(Statement.KEEP_CURRENT_RESULT)) {
+        rows = statement.getResultSet();
+      }
       List<T> found = new ArrayList<>();
       while (rows.next()) {
         found.add(mapper.map(rows));

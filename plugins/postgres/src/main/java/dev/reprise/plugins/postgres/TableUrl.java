@@ -17,8 +17,14 @@ import org.postgresql.PGProperty;
 
 /** A table, and how to reach its database. */
 final class TableUrl {
+  /**
+   * No statement is kept on the server. Behind a pooler its name may be another client's, and it
+   * would keep its parameters' types when a column's changed.
+   */
   private static final Map<String, String> USUAL =
       Map.of(
+          "prepareThreshold",
+          "0",
           "tcpKeepAlive",
           "true",
           "loginTimeout",
@@ -86,10 +92,18 @@ final class TableUrl {
 
   /** The URL's own options overrule the {@code defaults}. */
   Connection connect(Map<String, String> defaults) throws SQLException {
+    return connect(with(defaults));
+  }
+
+  private Properties with(Map<String, String> defaults) {
     var all = new Properties();
     all.putAll(USUAL);
     all.putAll(defaults);
     all.putAll(properties);
+    return all;
+  }
+
+  private Connection connect(Properties all) throws SQLException {
     Connection connection = new Driver().connect(jdbcUrl, all);
     if (connection == null) {
       throw new IllegalArgumentException(servers + " is not a list of HOST:PORT");
@@ -97,16 +111,37 @@ final class TableUrl {
     return connection;
   }
 
-  /** The same, and then runs the statements that set the session up. */
-  Connection connect(Map<String, String> defaults, String settings) throws SQLException {
-    Connection connection = connect(defaults);
+  /**
+   * The same for a session that must stay the caller's own, and which these statements set up. A
+   * pooler refuses or drops a setting that a connection starts with.
+   */
+  Connection connectDirectly(Map<String, String> defaults, String settings) throws SQLException {
+    Properties all = with(defaults);
+    all.put("options", all.getProperty("options", "") + " -c reprise.direct=on");
+    Connection connection;
     try {
-      Sql.run(connection, settings);
+      connection = connect(all);
     } catch (SQLException e) {
+      if (Sql.reason(e).contains("unsupported startup parameter")) {
+        throw pooled();
+      }
+      throw e;
+    }
+    try {
+      if (!Sql.texts(connection, "SELECT current_setting('reprise.direct', true)").contains("on")) {
+        throw pooled();
+      }
+      Sql.run(connection, settings);
+    } catch (SQLException | IllegalArgumentException e) {
       connection.close();
       throw e;
     }
     return connection;
+  }
+
+  private IllegalArgumentException pooled() {
+    return new IllegalArgumentException(
+        servers + " is a pooler, and changes can be read only from the server itself");
   }
 
   IOException failure(SQLException cause) {
