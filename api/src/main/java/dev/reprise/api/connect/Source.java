@@ -113,6 +113,14 @@ public interface Source extends Closeable {
     default boolean isOrdered() {
       return true;
     }
+
+    /**
+     * Whether it has passed on only a part of records that must be published together. No epoch of
+     * the pipeline ends meanwhile, so a read that begins within such records should end with them.
+     */
+    default boolean isWithinTransaction() {
+      return false;
+    }
   }
 
   /**

@@ -12,7 +12,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Passes lines from the thread that reads the database to a source's task, which must not wait. */
+/**
+ * Passes lines from the thread that reads the database to a source's task, which must not wait. A
+ * transaction that has been begun holds up every epoch, so one is begun only once it is all here,
+ * unless it does not fit.
+ */
 final class ChangeQueue implements Source.Reader {
   private static final int MOST_BYTES = 8 << 20;
   private static final int ITEM_BYTES = 128;
@@ -33,11 +37,18 @@ final class ChangeQueue implements Source.Reader {
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
   private Supplier<ChangePosition> added;
   private Supplier<ChangePosition> taken;
+  private long addedItems;
+  private long takenItems;
+
+  /** How many items had been added when the last transaction ended. */
+  private volatile long wholeItems;
+
+  private volatile boolean full;
 
   /** When the log was last seen to end at a place that has been added. */
   volatile Instant caughtUpAt = Instant.MIN;
 
-  /** What ended the reading for good. The task gets it after all the lines. */
+  /** What ended the reading for good. The task gets it after all the whole transactions. */
   volatile @Nullable Throwable failure;
 
   /** {@code ofRows} says that it ends with the table's rows, and does not have the log. */
@@ -50,11 +61,19 @@ final class ChangeQueue implements Source.Reader {
   /** Returns false if there was no room for a second. */
   boolean offer(byte[] line, Supplier<ChangePosition> after) throws InterruptedException {
     var item = new Item(line, after);
-    if (!room.tryAcquire(item.weight(), 1, TimeUnit.SECONDS)) {
-      return false;
+    if (!room.tryAcquire(item.weight())) {
+      full = true;
+      if (!room.tryAcquire(item.weight(), 1, TimeUnit.SECONDS)) {
+        return false;
+      }
     }
+    full = false;
     items.add(item);
     added = after;
+    addedItems++;
+    if (!isWithinTransaction(after)) {
+      wholeItems = addedItems;
+    }
     return true;
   }
 
@@ -65,7 +84,7 @@ final class ChangeQueue implements Source.Reader {
 
   void checkFailure() throws IOException {
     Throwable failed = failure;
-    if (failed != null && items.isEmpty()) {
+    if (failed != null && !hasMore()) {
       throw new IOException(failed.getMessage(), failed);
     }
   }
@@ -76,11 +95,16 @@ final class ChangeQueue implements Source.Reader {
     checkFailure();
     lines.reset();
     int freed = 0;
-    for (int count = 0; count < limit && lines.size() < READ_BYTES && !items.isEmpty(); count++) {
+    boolean finishes = isWithinTransaction();
+    for (int count = 0; count < limit && lines.size() < READ_BYTES && hasMore(); count++) {
       Item next = items.remove();
       lines.writeBytes(next.line);
       taken = next.after;
+      takenItems++;
       freed += next.weight();
+      if (finishes && !isWithinTransaction()) {
+        break; // A barrier may be waiting.
+      }
     }
     room.release(freed);
     if (lines.size() > 0) {
@@ -89,9 +113,25 @@ final class ChangeQueue implements Source.Reader {
     if (ofRows && items.isEmpty() && !taken.get().copying()) {
       return Source.Status.ENDED;
     }
-    return !items.isEmpty()
-        ? Source.Status.MORE
-        : caughtUp ? Source.Status.CAUGHT_UP : Source.Status.WAITING;
+    if (hasMore()) {
+      return Source.Status.MORE;
+    }
+    return caughtUp && items.isEmpty() && !isWithinTransaction()
+        ? Source.Status.CAUGHT_UP
+        : Source.Status.WAITING;
+  }
+
+  private boolean hasMore() {
+    return !items.isEmpty() && (takenItems < wholeItems || full || isWithinTransaction());
+  }
+
+  @Override
+  public boolean isWithinTransaction() {
+    return isWithinTransaction(taken);
+  }
+
+  private boolean isWithinTransaction(Supplier<ChangePosition> position) {
+    return !ofRows && position.get().skip() > 0;
   }
 
   @Override

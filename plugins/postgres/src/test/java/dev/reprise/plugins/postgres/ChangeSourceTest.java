@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +117,42 @@ class ChangeSourceTest extends FollowedTable {
       }
     }
     return true;
+  }
+
+  /** Some transactions are too large to be held, and reads end wherever their limits fall. */
+  @Test
+  void aBarrierCanPassAfterEachTransactionThatAReadHasCutAndWithinNone() throws Exception {
+    followOneRow();
+    int total = changes.size();
+    List<Integer> ends = new ArrayList<>(List.of(total));
+    for (int rows : List.of(3, 1, 70_000, 7, 7, 7)) {
+      sql(
+          "INSERT INTO # SELECT i, 0 FROM generate_series(%d, %d) i"
+              .formatted(total + 1, total + rows));
+      total += rows;
+      ends.add(total);
+    }
+    while (changes.size() < total || reader.isWithinTransaction()) {
+      int before = changes.size();
+      boolean wasWithin = reader.isWithinTransaction();
+      Source.Status status = read(5);
+      if (reader.isWithinTransaction()) {
+        assertThat(status).isNotEqualTo(Source.Status.CAUGHT_UP);
+      } else {
+        assertThat(changes.size()).isIn(ends);
+      }
+      if (wasWithin) {
+        assertThat(ends).noneMatch(it -> before <= it && it < changes.size());
+      }
+    }
+  }
+
+  @Test
+  void nothingIsGivenOfATransactionThatStopsTheInput() throws Exception {
+    followOneRow();
+    sql("BEGIN; INSERT INTO # VALUES (2, 2); TRUNCATE #; COMMIT");
+    assertThatIOException().isThrownBy(this::catchUp).withMessageContaining("truncated");
+    assertThat(changes).hasSize(1);
   }
 
   @Test
