@@ -16,6 +16,10 @@ public enum PlanRule {
   /** A temporal join's results, whose records are 1 ms earlier than their column of time. */
   NEWEST_ROW_IS_JOINED(2, "a temporal join gives a quiet input's newest row"),
 
+  /** A filter between a keyed change stream and an upsert table. It keeps the rows that passed. */
+  FILTERS_KEEP_UPSERTS(
+      2, "an update that passes a filter is no longer written as a deletion first"),
+
   /** A folder of changes with a primary key. Each key's last change is kept, with its time. */
   TIMES_ORDER_FILES(2, "a change's time counts for more than the name of its file"),
 

@@ -3,6 +3,7 @@ package dev.reprise.sql.compile;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.ExpressionCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -10,9 +11,12 @@ import dev.reprise.sql.compile.code.NestedCode;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.DatedCode;
 import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.functions.FlinkOperators;
+import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
@@ -47,13 +51,12 @@ record StatelessSteps(Translation translation) {
             ? null
             : new TreeSet<>(
                 upsertKey.stream().map(it -> UniqueKey.source(calc.values().get(it))).toList());
-    // A filter on other columns may drop a key's new row, and its old one must then be retracted.
-    boolean passesUpserts =
-        inputKey != null
-            && !inputKey.contains(-1)
-            && inputKey.containsAll(Rex.used(List.of(calc.condition())));
+    // A filter on other columns may drop a key's new row, and its old one must then be deleted.
+    boolean filters =
+        inputKey != null && !inputKey.containsAll(Rex.used(List.of(calc.condition())));
+    Table changes = filters && exact ? filteredChanges(calc) : null;
     RowFlow in =
-        inputKey != null && passesUpserts
+        inputKey != null && !inputKey.contains(-1) && (!filters || changes != null)
             ? translation.upserts(calc.input(), inputKey)
             : translation.translate(calc.input());
     if (exact) {
@@ -63,7 +66,32 @@ record StatelessSteps(Translation translation) {
               ? List.of(calc.condition())
               : PlanStep.concat(calc.values(), List.of(calc.condition())));
     }
-    return calc(calc, in, in.row().values("r"));
+    if (inputKey == null || changes == null || !in.upserts()) {
+      return calc(calc, in, in.row().values("r"));
+    }
+    String passed =
+        "Changelogs.filter(%s, %s, %s, %s, r -> %s)"
+            .formatted(
+                RowKey.keyBy(in, List.copyOf(inputKey)),
+                translation.operator("filter", "each key's row, if it has passed"),
+                changes.changes() == Table.Changes.UPSERTS ? translation.ttl() : "StateTtl.NONE",
+                in.row().token(),
+                translation.expressions(in.row().values("r")).isTrue(calc.condition()));
+    return calc(
+        new PlanStep.Calc(calc.origin(), calc.input(), Rex.TRUE, calc.values(), calc.names()),
+        translation.flow(in.row(), passed).withRoles(in.roles(), null).asUpserts(true),
+        in.row().values("r"));
+  }
+
+  /** The change stream whose upserts the step can filter as they are, or null. */
+  private @Nullable Table filteredChanges(PlanStep.Calc calc) {
+    PlanStep.Scan scan = Calcs.scanBeneath(calc);
+    return scan != null
+            && scan.table().changes() != Table.Changes.INSERTS
+            && CurrentWatermark.callsIn(calc).isEmpty()
+            && translation.settings().follows(PlanRule.FILTERS_KEEP_UPSERTS)
+        ? scan.table()
+        : null;
   }
 
   /** {@code columns} are the input's, from its record in {@code r}. */

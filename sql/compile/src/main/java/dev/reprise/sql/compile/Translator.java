@@ -88,11 +88,15 @@ final class Translator implements Translation {
     source = new JavaSource(settings.planVersion());
     inserts.forEach(it -> findScans(it.query()));
     inserts.forEach(versionTables::add);
-    inserts.forEach(orderNeeds::add);
-    inserts.forEach(dateNeeds::add);
-    for (InsertPlan insert : inserts) {
-      settings = insert.settings();
-      source.at(insert.place(), () -> write(insert));
+    List<VaryingColumns> split =
+        inserts.stream()
+            .map(it -> VaryingColumns.of(it, new TableWriter("", it.target(), this).takesUpserts()))
+            .toList();
+    split.forEach(it -> orderNeeds.add(it.steady()));
+    split.forEach(it -> dateNeeds.add(it.steady()));
+    for (VaryingColumns insert : split) {
+      settings = insert.whole().settings();
+      source.at(insert.whole().place(), () -> write(insert));
     }
   }
 
@@ -103,15 +107,13 @@ final class Translator implements Translation {
     step.inputs().forEach(this::findScans);
   }
 
-  private RowFlow write(InsertPlan insert) {
+  private RowFlow write(VaryingColumns columns) {
+    InsertPlan insert = columns.steady();
     Table table = insert.target();
     PlanStep query = insert.query();
     String name = outputs.computeIfAbsent(table, _ -> outputNames.take(table.name(), ""));
     var writer = new TableWriter(name, table, this);
-    List<Integer> key =
-        table.primaryKey().stream()
-            .map(it -> table.written().indexOf(table.stored().get(it)))
-            .toList();
+    List<Integer> key = insert.key();
     boolean upserts = writer.takesUpserts();
     if (upserts) {
       upsertedOutputs.add(JavaSource.quote(name));
@@ -179,6 +181,12 @@ final class Translator implements Translation {
                       ttl(),
                       rows.row().token()));
       feeds.put(rows.variable(), new PipelineOutline.Feed(operator, given.updatedBy()));
+    }
+    if (columns.last() != null) {
+      PipelineOutline.Feed given = feed(rows);
+      rows = new StatelessSteps(this).calc(columns.last(), undated(rows), rows.row().values("r"));
+      feeds.put(rows.variable(), given);
+      query = columns.whole().query();
     }
     boolean mustMatch = rows.updates() && !writer.forgets();
     outline.addOutput(

@@ -22,6 +22,13 @@ import org.apache.calcite.rex.RexNode;
  * type.
  */
 public record InsertPlan(Place place, Table target, PlanStep query, ScriptSettings settings) {
+  /** The query's columns that are the table's primary key. */
+  public List<Integer> key() {
+    return target.primaryKey().stream()
+        .map(it -> target.written().indexOf(target.stored().get(it)))
+        .toList();
+  }
+
   /**
    * Fits a query to the table. {@code listed} is empty, or names the column for each of the
    * query's.

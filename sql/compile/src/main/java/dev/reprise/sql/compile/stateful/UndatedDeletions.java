@@ -5,6 +5,7 @@ import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import java.util.ArrayList;
@@ -19,11 +20,8 @@ import org.jspecify.annotations.Nullable;
 record UndatedDeletions(Table table, PlanStep versions) {
   /** Null if the step has no such deletions. */
   static @Nullable UndatedDeletions in(PlanStep versions) {
-    PlanStep step = versions;
-    while (step instanceof PlanStep.Calc || step instanceof PlanStep.Normalize) {
-      step = step.inputs().getFirst();
-    }
-    if (!(step instanceof PlanStep.Scan scan) || scan.table().changes() == Table.Changes.INSERTS) {
+    PlanStep.Scan scan = Calcs.scanBeneath(versions);
+    if (scan == null || scan.table().changes() == Table.Changes.INSERTS) {
       return null;
     }
     Table table = scan.table();

@@ -8,6 +8,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes filters and projections, and merges each with what lies beneath it where that is the same.
@@ -27,6 +28,15 @@ public final class Calcs {
     return step instanceof PlanStep.Calc it
         ? it
         : new PlanStep.Calc(step.origin(), step, Rex.TRUE, Rex.columns(step.fields()), names(step));
+  }
+
+  /** The scan whose rows the step only filters, projects or normalizes, or else null. */
+  public static PlanStep.@Nullable Scan scanBeneath(PlanStep step) {
+    return switch (step) {
+      case PlanStep.Scan it -> it;
+      case PlanStep.Calc _, PlanStep.Normalize _ -> scanBeneath(step.inputs().getFirst());
+      default -> null;
+    };
   }
 
   public static PlanStep filter(StepOrigin origin, PlanStep input, RexNode condition) {

@@ -6,6 +6,7 @@ import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.sql.runtime.Dates;
 import dev.reprise.sql.runtime.Weighted;
+import java.util.function.Predicate;
 
 /** Converts between retractions, which repeat the old row, and upserts, which only name its key. */
 public final class Changelogs {
@@ -37,6 +38,26 @@ public final class Changelogs {
         };
     return new ExpiringKeys<>(Incoming.plain(upserts), results, ttl, take)
         .showing((row, _, out) -> out.emit(row))
+        .process(name, type);
+  }
+
+  /**
+   * Filters upserts. A row that fails the test deletes its key, if that has a row. Every row that
+   * it gives has passed, even a deletion's.
+   */
+  public static <K, R extends Weighted<R>> Flow<R> filter(
+      KeyedFlow<K, R> upserts, String name, StateTtl ttl, Class<R> type, Predicate<R> test) {
+    KeyedFlow.OnRecord<R, R, R> take =
+        (row, state, out) -> {
+          R old = state.get();
+          if (row.weight() > 0 && test.test(row)) {
+            Weights.emit(out, state.set(row).equals(old) ? null : row);
+          } else if (old != null) {
+            state.remove();
+            out.emit(old.withWeight(-1));
+          }
+        };
+    return new ExpiringKeys<>(Incoming.plain(upserts), Outgoing.plain(type), ttl, take)
         .process(name, type);
   }
 

@@ -1,0 +1,115 @@
+package dev.reprise.sql.compile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.api.Message;
+import dev.reprise.junit.TestPipeline;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UpsertOutputsTest {
+  private static final String UPSERTS =
+      "'connector' = 'upsert-kafka', 'topic' = 'x', 'properties.bootstrap.servers' = 'broker:9092',"
+          + " 'key.format' = 'json', 'value.format' = 'json'";
+  private static final String FOLDER =
+      "'connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json'";
+  private static final String TABLES =
+      """
+      CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, n INT) WITH (%s);
+      CREATE TABLE u (id INT PRIMARY KEY NOT ENFORCED, n INT) WITH (%s);
+      CREATE TABLE o (id INT PRIMARY KEY NOT ENFORCED, n INT, mark STRING) WITH (%2$s);
+      """;
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, table.exec.state.ttl, 0 s",
+    "false, table.exec.state.ttl, 1 h",
+    "true, table.exec.state.ttl, 1 h",
+    "true, table.exec.source.cdc-events-duplicate, false"
+  })
+  void aFilteredCopyDeletesAKeyJustWhenItsRowLeaves(boolean debezium, String option, String value) {
+    String script =
+        "SET '%s' = '%s';".formatted(option, value)
+            + TABLES.formatted(debezium ? FOLDER : UPSERTS, UPSERTS)
+            + "INSERT INTO o SELECT id, 12 / n, 'x' FROM t WHERE n <> 0";
+    var random = new Random(1);
+    List<@Nullable String> expected = new ArrayList<>();
+    try (var test = TestPipeline.of(SqlScript.of(script))) {
+      Integer old = null;
+      for (int i = 0; i < 200; i++) {
+        Integer n = random.nextInt(5) == 0 ? null : random.nextInt(4);
+        if (Objects.equals(n, old)) {
+          continue;
+        }
+        test.send("t", debezium ? change(old, n) : upsert(1, n));
+        if (n != null && n != 0) {
+          expected.add("{\"id\":1,\"n\":%d,\"mark\":\"x\"}".formatted(12 / n));
+        } else if (old != null && old != 0) {
+          expected.add(null);
+        }
+        old = n;
+      }
+      assertThat(test.messages("o")).map(UpsertOutputsTest::text).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aColumnThatVariesIsComputedAsItsRowIsWritten(int planVersion) {
+    String script =
+        TABLES.formatted(UPSERTS, UPSERTS)
+            + "INSERT INTO o SELECT t.id, t.n, CAST(u.n AS STRING) || ' at ' || UUID() FROM t JOIN"
+            + " u ON t.id = u.id";
+    try (var test = TestPipeline.of(SqlScript.of(script, planVersion))) {
+      test.send("t", upsert(1, 10), upsert(2, 20)).send("u", upsert(1, 5), upsert(2, 6)).run();
+      test.send("u", upsert(1, 7), upsert(2, null));
+      Map<String, String> table = new HashMap<>();
+      test.messages("o").forEach(it -> table.compute(it.keyText(), (_, _) -> text(it)));
+      assertThat(table.values())
+          .singleElement()
+          .asString()
+          .matches("\\{\"id\":1,\"n\":10,\"mark\":\"7 at [-0-9a-f]{36}\"}");
+    }
+  }
+
+  @Test
+  void aKeyThatVariesIsStillRefused() {
+    String script =
+        TABLES.formatted(UPSERTS, UPSERTS)
+            + "INSERT INTO o SELECT RAND_INTEGER(9), t.n, UUID() FROM t JOIN u ON t.id = u.id";
+    assertThatThrownBy(() -> SqlScript.of(script))
+        .hasMessageContaining("RAND_INTEGER can't be applied to updating rows");
+  }
+
+  private static @Nullable String text(Message message) {
+    return message.value() == null ? null : new String(message.value(), UTF_8);
+  }
+
+  private static Message upsert(int id, @Nullable Integer n) {
+    byte[] key = "{\"id\":%d}".formatted(id).getBytes(UTF_8);
+    return new Message(key, n == null ? null : row(id, n).getBytes(UTF_8), List.of(), 0);
+  }
+
+  private static Message change(@Nullable Integer before, @Nullable Integer after) {
+    String op = before == null ? "c" : after == null ? "d" : "u";
+    return Message.of(
+        "{\"op\":\"%s\",\"before\":%s,\"after\":%s}"
+            .formatted(op, row(1, before), row(1, after))
+            .getBytes(UTF_8));
+  }
+
+  private static String row(int id, @Nullable Integer n) {
+    return n == null ? "null" : "{\"id\":%d,\"n\":%d}".formatted(id, n);
+  }
+}
