@@ -117,6 +117,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
     }
     ship(outbox);
     stepper.events += outbox.events();
+    stepper.lateRecords += outbox.late();
     if (outbox.events() > 0 && stepper.random.nextInt(++busySteps) < EAGER_RESTORES) {
       restore();
       epoch++;

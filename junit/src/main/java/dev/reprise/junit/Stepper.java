@@ -47,6 +47,8 @@ final class Stepper implements AutoCloseable {
   /** How many records and timers all tasks have handled. */
   long events;
 
+  long lateRecords;
+
   private final Map<String, Integer> partitions;
   private final int parallelism;
   private Supplier<PipelineDefinition> code;

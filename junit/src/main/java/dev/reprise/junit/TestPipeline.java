@@ -207,6 +207,11 @@ public final class TestPipeline implements AutoCloseable {
     return run().stepper().events;
   }
 
+  /** Handles all that is queued, and counts the late records, as {@code status} does. */
+  public long lateRecords() {
+    return run().stepper().lateRecords;
+  }
+
   private Stepper stepper() {
     if (stepper == null) {
       stepper = new Stepper(code, parameters, partitions, parallelism, seed, outside.seeded(seed));

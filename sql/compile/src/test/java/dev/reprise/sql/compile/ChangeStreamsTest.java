@@ -134,6 +134,33 @@ class ChangeStreamsTest {
     }
   }
 
+  /** The upgrade comes after each number of the changes. */
+  @Test
+  void whatRelease060KeptOfPartitionsCarriesOver() throws IOException {
+    SqlScript script = SqlScript.read("src/test/resources/partitions-by-0.6.0.sql");
+    Map<String, Integer> histories =
+        Map.of(
+            "a c 2;b c 1;b d 1;b c 5;b d 5", 2,
+            "a c 1;b u 2;b d 2;c c 4", 4,
+            "a c 2 30;b c 1 10;b d 1 20;c c 3 5;c d 3 6", 2,
+            "a c 2 30;b r 1 0;b u 4 40;c c 3 35", 4,
+            "a u 2 30 1;b r 1 0;b u 1 10 1;c d 2 40 2", 0);
+    try (var old = PipelineCode.load(Path.of("src/test/resources/partitions-by-0.6.0.jar"))) {
+      histories.forEach((history, last) -> {
+        List<String> changes = List.of(history.split(";", -1));
+        for (int cut = 1; cut < changes.size(); cut++) {
+          try (var test = TestPipeline.of(old)) {
+            send(test, String.join(";", changes.subList(0, cut))).run().upgrade(script);
+            send(test, String.join(";", changes.subList(cut, changes.size()))).finish();
+            assertThat(ScriptCasesTest.folded(test.lines("result")))
+                .as("%s, after %d", history, cut)
+                .isEqualTo(last == 0 ? List.of() : List.of("[" + last + "]"));
+          }
+        }
+      });
+    }
+  }
+
   /**
    * Each change is its folder, its operation, its value, any time that Debezium gave it, and the
    * value before it if that is known.

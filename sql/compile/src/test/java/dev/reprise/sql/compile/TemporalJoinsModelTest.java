@@ -69,6 +69,7 @@ class TemporalJoinsModelTest {
         assertThat(ScriptCasesTest.folded(test.finish().lines("result")))
             .as("seed %d", seed)
             .containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(test.lateRecords()).isZero();
       }
     }
   }
@@ -116,6 +117,18 @@ class TemporalJoinsModelTest {
       assertThat(test.lines("result")).containsExactly("+I[1, 10, 6]");
       test.sendLines("orders", "{\"k\":2,\"ms\":10}");
       assertThat(test.lines("result")).containsExactly("+I[1, 10, 6]", "+I[2, 10, 5]");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void aVersionIsLateIfItIsMoreThanTheLagBehind(int planVersion) {
+    try (var test = TestPipeline.of(SqlScript.of(TABLES.formatted(3, "rates"), planVersion))) {
+      test.sendLines("orders", "{\"k\":1,\"ms\":50}");
+      for (long ms : List.of(20, 17, 16)) {
+        test.sendLines("rates", "{\"op\":\"c\",\"after\":%s}".formatted(json(1, new Rate(5, ms))));
+        assertThat(test.lateRecords()).isEqualTo(ms == 16 ? 1 : 0);
+      }
     }
   }
 
