@@ -1,16 +1,33 @@
-# Results that held a table are made again one by one
+# Opaque results, and results that held a table, were made again one by one
 
 **Found by** the independent check of [making records again](../making-records-again.md), a model.
 
-**How it showed.** One call emitted 100,000 results that all pointed to one `HashMap` of 5,000 rates. It had not ended after 12 s. With the attempt below, the whole case took 4.3 s, with the start of its node.
+**How it showed.** One call emitted 100,000 results that all pointed to one `HashMap` of 5,000 rates, or that each had a `ConcurrentHashMap`. Neither had ended after 12 s.
 
-**Cause.** No witness covered the table, so the call ran twice more for each result, until the budget had grown enough to read the table twice for each.
+**Cause.** No witness covered them, so the call ran twice more for each result.
 
-**The attempt.** Once a call has wasted about 250 results' runs, `KeptTables` takes the large objects that two makings both hold. If one stays unchanged through the next deliveries, witnesses pass over it for the rest of that call. Views of state never qualify. It holds under `Rule.KEPT_TABLES`, so old captures replay as they were.
+**What failed.** `KeptTables` passed over a large object that two makings both held, once it had stayed unchanged for a while. The table's case took 4.3 s, but a step's late change to a table that the function resets then reached another branch. That traded a slow answer for one that can differ, and was undone.
 
-**Test.** `KeptTablesTest` passed 3 million makings of 20,000 results in all four shapes with the rule off.
+**What no witness can avoid.** The function may change a table between two results, and a step may change it back. So an exact check reads the table before and after each delivery, or makes the record again.
+Only a proof that the step never writes would spare both. That needs the classes of all its receivers, since even `get` changes a map in order of access, and was not built.
 
-**Cost.** The manual says that what code keeps is shared as in plain Java, but a new run used to hide some of that. Say a function resets a large kept table to the values that it already has, and a step changes the table only for a late result. Another branch now sees that change, as in plain Java, where it did not.
-Our first test of a refilled table had about that shape, and failed. A table that is seen to change is treated as before.
+**Fix.** Both keep the check exact, and hold under `Rule.WIDER_WITNESS`.
 
-**Undone.** That traded a slow answer for one that can differ, which is the worse bug. So the case is open again. The attempt also left some shapes slow: results with large or [opaque](../../faults/known/values/opaque-results-take-quadratic-time.sh) parts of their own, with a new view of a table each, or with a lookup between them.
+- The generated readers now take the classes of `java.util` and its plain subpackages too, by their fields. They get at those through `Unchecked`. Opening the packages would have opened them to pipelines, and a recorded `InaccessibleObjectException` would no longer have replayed.
+- Each earlier delivery adds 16 to a witness's budget, where it added 1, so reading takes over sooner from making again. A second reading compares as it goes, and keeps no notes.
+
+| Microseconds for a map of 5,000 | To note it | To check it |
+|---|---|---|
+| Comparing in place (G1) | 70 to 77 | 36 to 37 |
+| And a loop of its own for maps (G1) | 43 to 51 | 18 to 20 |
+| The same with the nodes' collector | 28 | 15 |
+
+On a node of a busy machine, the table's case has its output after 8 s, and the other after about 1 s.
+
+**A wrong guess** was that a larger budget costs nothing. A witness went round any cycle until its budget was spent, so records with a cycle were quadratic too, and a synchronized map points to itself. It now remembers objects after 1,000 steps.
+
+A collection of spares now ends at four million references, since each spare keeps its witness.
+
+**Tests.** `JdkWitnessTest`, and `RemakingTest.manyResultsThatPointToALargeTableAreNotEachMadeAgain`.
+
+**What is left.** The time for a table is the number of results times its size. Results that hold a calendar, a reader or the like are still made again one by one.

@@ -1,5 +1,9 @@
 package dev.reprise.data.bytes;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import sun.misc.Unsafe;
@@ -35,6 +39,21 @@ public final class Unchecked {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(e.getMessage(), e);
     }
+  }
+
+  /**
+   * Reads a field, even in a package that is closed, and opens that to no other code. Unless this
+   * is {@link #ALLOWED}, the JVM warns of it or refuses.
+   */
+  public static MethodHandle getter(Field field) throws ReflectiveOperationException {
+    Class<?> type = field.getType().isPrimitive() ? field.getType() : Object.class;
+    String name = type.getSimpleName();
+    String method = "get" + Character.toUpperCase(name.charAt(0)) + name.substring(1);
+    return MethodHandles.insertArguments(
+        MethodHandles.lookup()
+            .bind(UNSAFE, method, MethodType.methodType(type, Object.class, long.class)),
+        1,
+        UNSAFE.objectFieldOffset(field));
   }
 
   public static byte getByte(byte[] array, long at) {

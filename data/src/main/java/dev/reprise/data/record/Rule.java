@@ -81,7 +81,9 @@ public enum Rule {
    */
   HIDDEN_CHANGES(6),
   /** An input waits for the bounded broadcast tables that its records will meet. */
-  TABLE_WAIT(7);
+  TABLE_WAIT(7),
+  /** More records are proved unchanged, so fewer are made again and found not to repeat. */
+  WIDER_WITNESS(7);
 
   /** The version of this release's rules. It is 4 for 0.4.0, 3 for 0.3.0, and 0 before that. */
   public static final int CURRENT = 7;

@@ -65,7 +65,7 @@ public final class EmitterChain {
     this.sharing = new Sharing(stage, start.rules());
     this.remaking =
         start.follows(Rule.COPIES) && sharing.mayRemake()
-            ? new Remaking(outbox::countRemake, seesHiddenChanges())
+            ? new Remaking(outbox::countRemake, start.rules())
             : null;
     // A pipeline from an earlier release goes on as it was until it is upgraded.
     this.rulesOfRefusals = Math.min(recorded.operator(start.operator()).rules(), start.rules());

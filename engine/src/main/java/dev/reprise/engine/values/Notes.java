@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
@@ -58,24 +59,29 @@ final class Notes {
   private static final int NUMBERS_A_STEP = 16;
 
   private static final int FEW_PARTS = 32;
+  private static final int FEW_STEPS = 1000;
   private static final int MOST_NESTED_CALLS = 32;
   private static final long[] NO_NUMBERS = {};
   private static final @Nullable Object[] NO_REFERENCES = {};
 
   private final PartReaders readers;
   private final boolean follows;
-  private final @Nullable Set<Object> seen;
+  private @Nullable Set<Object> seen;
   private final long budget;
   private long stepsLeft;
   private int depth;
   private @Nullable Part first;
   private @Nullable Part last;
+  private @Nullable Object reading;
   private @Nullable IdentityHashMap<Object, Part> laterParts;
   private long[] numbers = NO_NUMBERS;
   private int numberCount;
   private @Nullable Object[] references = NO_REFERENCES;
   private int referenceCount;
   private List<Iterator<?>> iterators = List.of();
+
+  /** The notes that this reading is checked against. It then keeps none of its own. */
+  private @Nullable Notes earlier;
 
   private Notes(PartReaders readers, long budget, boolean follows, boolean eachOnce) {
     this.readers = readers;
@@ -97,6 +103,7 @@ final class Notes {
     for (Part part = notes.first; part != null; part = part.next) {
       part.firstNumber = notes.numberCount;
       part.firstReference = notes.referenceCount;
+      notes.reading = part.object;
       part.reader.readVariables(part.object, notes);
     }
     return notes;
@@ -162,30 +169,34 @@ final class Notes {
     }
   }
 
+  /** How much of its budget it took, which is about how many references it keeps. */
+  long steps() {
+    return budget - stepsLeft;
+  }
+
   /** Whether the value has nothing that could change. */
   boolean isEmpty() {
     return numberCount == 0 && referenceCount == 0;
   }
 
-  /** Reads the same parts again. If their references are as they were, no other part is reached. */
+  /**
+   * Reads the same parts again, and may throw if they differ. If their references are as they were,
+   * no other part is reached.
+   */
   boolean stillHold() {
     checkStructures();
     var later = new Notes(readers, budget, false, false);
-    later.references = new Object[referenceCount];
-    later.numbers = new long[numberCount];
+    later.earlier = this;
     for (Part part = first; part != null; part = part.next) {
       part.reader.readVariables(part.object, later);
     }
-    if (!isShapedLike(later)) {
-      return false;
+    return later.referenceCount == referenceCount && later.numberCount == numberCount;
+  }
+
+  private static void check(boolean same) {
+    if (!same) {
+      throw new Incomplete(false);
     }
-    for (int i = 0; i < referenceCount; i++) {
-      if (references[i] != later.references[i]
-          && !(references[i] instanceof Contents it && it.matches(later.references[i]))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Throws if a collection has gained or lost an element since, even for a moment. */
@@ -200,6 +211,10 @@ final class Notes {
   }
 
   void number(long number) {
+    if (earlier != null) {
+      check(earlier.numbers[numberCount++] == number);
+      return;
+    }
     if (numberCount == numbers.length) {
       numbers = Arrays.copyOf(numbers, 2 * numberCount + 8);
     }
@@ -211,6 +226,11 @@ final class Notes {
   }
 
   void reference(@Nullable Object held) {
+    if (earlier != null) {
+      Object was = earlier.references[referenceCount++];
+      check(was == held || (was instanceof Contents it && it.matches(held)));
+      return;
+    }
     if (referenceCount == references.length) {
       references = Arrays.copyOf(references, 2 * referenceCount + 12);
     }
@@ -220,6 +240,27 @@ final class Notes {
   void element(@Nullable Object held) {
     reference(held);
     follow(held);
+  }
+
+  /** Takes a map's keys and values in loops of their own, since a table may be read very often. */
+  void elements(Map<?, ?> map) {
+    int count = 2 * map.size();
+    expect(count);
+    int from = referenceCount;
+    if (earlier == null && from + count > references.length) {
+      references = Arrays.copyOf(references, 2 * from + count);
+    }
+    for (Map.Entry<?, ?> entry : map.entrySet()) {
+      reference(entry.getKey());
+      reference(entry.getValue());
+    }
+    for (int i = from; follows && i < referenceCount; i++) {
+      if (PartReaders.isCommonFixed(references[i])) {
+        stepsLeft--;
+      } else {
+        follow(references[i]);
+      }
+    }
   }
 
   void contents(int length, Supplier<Object> copy) {
@@ -244,9 +285,7 @@ final class Notes {
       return;
     }
     PartReader reader = readers.of(held);
-    if (reader == PartReaders.FIXED
-        || (first != null && first.object == held)
-        || (seen != null && !seen.add(held))) {
+    if (reader == PartReaders.FIXED || wasSeen(held)) {
       return;
     }
     if (reader.isFrozen() && depth < MOST_NESTED_CALLS) {
@@ -259,6 +298,17 @@ final class Notes {
       last.next = new Part(held, reader);
       last = last.next;
     }
+  }
+
+  /** A long reading may be going round a cycle, which must not use up a large budget. */
+  private boolean wasSeen(Object held) {
+    if (held == reading || (first != null && first.object == held)) {
+      return true;
+    }
+    if (seen == null && steps() > FEW_STEPS) {
+      seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+    return seen != null && !seen.add(held);
   }
 
   /** Follows an object whose declared type shows that its elements can't change. */

@@ -3,7 +3,9 @@ package dev.reprise.engine.values;
 import static dev.reprise.data.codec.ClassMaker.call;
 import static java.lang.invoke.MethodType.methodType;
 
+import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.codec.ClassMaker;
+import dev.reprise.data.record.Rule;
 import dev.reprise.types.Mutability;
 import dev.reprise.types.ProtobufClasses;
 import dev.reprise.types.ShallowCopies;
@@ -17,8 +19,12 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the reader for a class. One is generated for each class of a pipeline or its libraries. */
 final class PartReaders {
@@ -31,14 +37,39 @@ final class PartReaders {
         throw new Notes.Incomplete(false);
       };
 
+  /**
+   * Two makings of one of the JDK's objects may differ in fields that mean nothing, like hashes.
+   */
+  private record Incomparable(PartReader fields) implements PartReader {
+    @Override
+    public void readVariables(Object part, Notes notes) {
+      fields.readVariables(part, notes);
+    }
+
+    @Override
+    public void readConstants(Object part, Notes notes) {
+      throw new Notes.Incomplete(false);
+    }
+  }
+
   private static final int PART = 1;
   private static final int NOTES = 2;
   private static final int SNAPSHOT = 2;
 
-  static final PartReaders CURRENT = new PartReaders(true);
-  static final PartReaders BLIND_TO_AVRO_FIXED = new PartReaders(false);
+  /** The JDK's packages whose objects have all their state in their fields. */
+  private static final Set<String> PLAIN =
+      Set.of(
+          "java.util",
+          "java.util.concurrent",
+          "java.util.concurrent.atomic",
+          "java.util.concurrent.locks",
+          "java.util.regex",
+          "java.util.stream");
+
+  private static final Map<Integer, PartReaders> BY_RULES = new ConcurrentHashMap<>();
 
   private final boolean seesAvroFixed;
+  private final Set<String> plainPackages;
   private final ClassValue<PartReader> all =
       new ClassValue<>() {
         @Override
@@ -55,12 +86,25 @@ final class PartReaders {
         }
       };
 
-  private PartReaders(boolean seesAvroFixed) {
-    this.seesAvroFixed = seesAvroFixed;
+  PartReaders(int rules, boolean mayReadJdksFields) {
+    seesAvroFixed = Rule.HIDDEN_CHANGES.isIn(rules);
+    plainPackages = mayReadJdksFields && Rule.WIDER_WITNESS.isIn(rules) ? PLAIN : Set.of();
+  }
+
+  static PartReaders forRules(int rules) {
+    return BY_RULES.computeIfAbsent(rules, it -> new PartReaders(it, Unchecked.ALLOWED));
   }
 
   PartReader of(Object part) {
-    return part instanceof String || part instanceof Long ? FIXED : all.get(part.getClass());
+    return isCommonFixed(part) ? FIXED : all.get(part.getClass());
+  }
+
+  /** Tells the commonest fixed values without a look-up. */
+  static boolean isCommonFixed(@Nullable Object part) {
+    return part instanceof String
+        || part instanceof Long
+        || part instanceof Integer
+        || part instanceof Double;
   }
 
   private PartReader generate(Class<?> type) {
@@ -69,8 +113,12 @@ final class PartReaders {
             .flatMap(it -> Stream.of(it.getDeclaredFields()))
             .filter(it -> !Modifier.isStatic(it.getModifiers()) && !isCache(it))
             .toList();
-    if (CompiledClasses.isJdks(type)
-        || fields.stream().anyMatch(it -> CompiledClasses.isJdks(it.getDeclaringClass()))) {
+    List<String> inJdk =
+        Stream.concat(Stream.of(type), fields.stream().map(Field::getDeclaringClass))
+            .filter(CompiledClasses::isJdks)
+            .map(Class::getPackageName)
+            .toList();
+    if (!plainPackages.containsAll(inJdk)) {
       return OPAQUE;
     }
     // A lambda's name can't be part of another class's.
@@ -89,6 +137,9 @@ final class PartReaders {
           }
           code.return_();
         });
+    if (!inJdk.isEmpty()) {
+      return new Incomparable((PartReader) maker.make(PartReader.class));
+    }
     maker.implement(
         PartReader.class,
         "readConstants",
@@ -141,11 +192,13 @@ final class PartReaders {
 
   /** Pushes a field of the object in a local, as its carrier. */
   private static void push(ClassMaker maker, CodeBuilder code, Field field, int object) {
-    field.setAccessible(true);
     MethodHandle getter;
     try {
-      getter = MethodHandles.lookup().unreflectGetter(field);
-    } catch (IllegalAccessException e) {
+      getter =
+          field.trySetAccessible()
+              ? MethodHandles.lookup().unreflectGetter(field)
+              : Unchecked.getter(field);
+    } catch (ReflectiveOperationException e) {
       throw new LinkageError(e.getMessage(), e);
     }
     maker.invoke(

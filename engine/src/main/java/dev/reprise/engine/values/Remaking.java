@@ -1,5 +1,6 @@
 package dev.reprise.engine.values;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.effects.CallTape;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -27,9 +28,15 @@ public final class Remaking {
 
   /**
    * How many references a witness may follow. It only chooses between proving a record unchanged
-   * and making it again. Each earlier delivery adds one, since a new run has to pass them all.
+   * and making it again.
    */
   private static final int WITNESS_BUDGET = 1000;
+
+  /** What each earlier delivery adds to that, since two new runs would have to make them all. */
+  private static final int BUDGET_OF_A_DELIVERY = 16;
+
+  /** Keeps the witnesses of one collection of spares from filling the heap. */
+  private static final long MOST_COLLECTED_STEPS = 4 << 20;
 
   /** Spares at several levels take several runs, which pay only after so many results. */
   private static final int MANY_RESULTS = 4;
@@ -61,6 +68,7 @@ public final class Remaking {
   private final Abandoned unwinding = new Abandoned();
   private final HandedRecords deliveries = new HandedRecords();
   private final PartReaders readers;
+  private final long budgetOfADelivery;
   private final Runnable onRemake;
   private Guard[] guards = {};
   private CallTape tape = new CallTape();
@@ -75,13 +83,16 @@ public final class Remaking {
   /** The place that this run collects spares for, or null if it delivers. */
   private @Nullable Guard collecting;
 
+  private long collectedSteps;
+
   private final Queue<Guard> collectNext = new ArrayDeque<>();
 
   /** The last record that this run has made again. It needs no more comparing. */
   private @Nullable Object repeated;
 
-  public Remaking(Runnable onRemake, boolean seesAvroFixed) {
-    readers = seesAvroFixed ? PartReaders.CURRENT : PartReaders.BLIND_TO_AVRO_FIXED;
+  public Remaking(Runnable onRemake, int rules) {
+    readers = PartReaders.forRules(rules);
+    budgetOfADelivery = Rule.WIDER_WITNESS.isIn(rules) ? BUDGET_OF_A_DELIVERY : 1;
     this.onRemake = onRemake;
   }
 
@@ -131,6 +142,7 @@ public final class Remaking {
       tape.refuseNewReadings(null);
     } else {
       collecting.dropSpares();
+      collectedSteps = 0;
       collecting.collectAt = 2 * collecting.finished;
       // The steps that are left out would have read first, so a spare can't have new readings.
       tape.workAhead(unwinding);
@@ -255,8 +267,10 @@ public final class Remaking {
     guard.expectedDraws = tape.draws(guard.readFrom, guard.readTo);
     tape.skip(guard.expectedDraws);
     if (guard == wanted) {
-      guard.spares.add(witness(record));
-      if (guard.spares.size() >= guard.finished) {
+      Witness spare = witness(record);
+      guard.spares.add(spare);
+      collectedSteps += spare.steps();
+      if (guard.spares.size() >= guard.finished || collectedSteps > MOST_COLLECTED_STEPS) {
         throw abandon();
       }
     }
@@ -264,7 +278,7 @@ public final class Remaking {
   }
 
   private Witness witness(@Nullable Object record) {
-    return Witness.of(readers, record, (long) WITNESS_BUDGET + next);
+    return Witness.of(readers, record, WITNESS_BUDGET + budgetOfADelivery * next);
   }
 
   /** Ends a delivery, whose steps threw {@code failure} unless that is null. */

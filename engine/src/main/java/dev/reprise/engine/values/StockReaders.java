@@ -48,8 +48,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The readers for arrays and for a closed list of the JDK's classes. A class that is not listed is
- * opaque, which costs time but changes no answer.
+ * The readers for arrays and for a closed list of the JDK's classes. A class that is not listed may
+ * be opaque, which costs time but changes no answer.
  */
 @SuppressWarnings({"JavaUtilDate", "JdkObsolete"})
 final class StockReaders {
@@ -213,8 +213,12 @@ final class StockReaders {
    * iterator that is open fails. Neither can happen to any other collection that is empty.
    */
   private static void readHolder(Object holder, Notes notes) {
-    forEachIn(holder, notes, notes::element);
     Object keys = holder instanceof Map<?, ?> map ? map.keySet() : holder;
+    if (holder instanceof Map<?, ?> map) {
+      notes.elements(map);
+    } else {
+      forEachIn(holder, notes, notes::element);
+    }
     if (keys instanceof Collection<?> all) {
       notes.number(all.size());
       boolean hashed = holder.getClass() == HashMap.class || holder.getClass() == HashSet.class;

@@ -37,6 +37,11 @@ record Witness(
     return notes != null || snapshot != null;
   }
 
+  /** As {@link Notes#steps}. */
+  long steps() {
+    return notes == null ? 0 : notes.steps();
+  }
+
   /** It may be asked only once. */
   boolean provesUnchanged() {
     if (snapshot != null && value != null) {

@@ -2,12 +2,15 @@ package dev.reprise.engine.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.data.record.Rule;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A snapshot of a flat object tells just what the general notes do. */
 class FlatWitnessTest {
+  private static final PartReaders READERS = PartReaders.forRules(Rule.CURRENT);
+
   static class Base {
     byte inherited;
   }
@@ -45,10 +48,8 @@ class FlatWitnessTest {
     var random = new Random(1);
     for (int i = 0; i < 5000; i++) {
       Flat value = new Flat(0).changed(random);
-      Witness flat = Witness.of(PartReaders.CURRENT, value, 100);
-      var general =
-          new Witness(
-              PartReaders.CURRENT, value, Notes.of(PartReaders.CURRENT, value, 100, false), null);
+      Witness flat = Witness.of(READERS, value, 100);
+      var general = new Witness(READERS, value, Notes.of(READERS, value, 100, false), null);
       assertThat(flat.snapshot()).isNotNull();
       value.changed(random);
       Flat again = random.nextInt(8) == 0 ? value : new Flat(random.nextInt(8) / 7).changed(random);

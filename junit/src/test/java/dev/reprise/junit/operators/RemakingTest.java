@@ -486,6 +486,25 @@ class RemakingTest {
   }
 
   @Test
+  void manyResultsThatPointToALargeTableAreNotEachMadeAgain() {
+    int results = 3_000;
+    var made = new AtomicLong();
+    var table = new HashMap<Long, Long>();
+    LongStream.range(0, 3_000).forEach(n -> table.put(n, 3 * n));
+    KeyedFlow.OnRecord<Long, Long, Box> many =
+        (_, _, out) -> {
+          for (long n = 0; n < results; n++) {
+            made.incrementAndGet();
+            out.emit(new Box(table));
+          }
+        };
+    assertThat(behind(Long.class, Box.class, many, it -> (long) ((Map<?, ?>) it.held).size(), 1))
+        .hasSize(results)
+        .containsOnly(3_000L);
+    assertThat(made.get()).isBetween((long) results, 50L * results);
+  }
+
+  @Test
   void codeThatDoesSomethingElseTheSecondTimeFailsItsEventAtAnySize() {
     for (int size : new int[] {0, 5000}) {
       Set<Long> seen = new HashSet<>();
