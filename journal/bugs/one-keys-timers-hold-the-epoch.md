@@ -50,3 +50,15 @@ A stuck task would report its record's stamp. A second attempt would fail at the
 - The watermark is committed epochs before its line. If a trial ignores it, `try` withdraws ticks that no change touched. If a trial follows it, a fix of the very timestamp that leapt finds its record late. Either trades a long epoch for a wrong verdict.
 
 A last review before 0.6.0 looked for a small mend of this and of [timers before a window](timers-before-a-window-hold-the-epoch.md), found none beyond these designs, and wrote no code.
+
+## A fifth look, after 0.6.0
+
+No code was written. At a commit among the timers, the waiting record is either stored or unread, so there are only two families of designs.
+
+- **Storing it** would now give wrong answers, and not only weaker verdicts. Other promises rest on a barrier having all earlier records before it: a transaction is published whole, a script's operators are settled at each barrier, and an input's turn comes once what it waits for has been handled.
+  A stored record would split a transaction between two epochs.
+- **Leaving it unread** keeps those promises. It could take one rollback for each leap, and not two, if the source looked at a line's time with a scout and raised its watermark with `Then.RAISED`. But a trial follows a raise, so the log would have to hold the line that caused it, as something that is not an event.
+  The intake would have to go back to the middle of a read, in every kind of input, and could not inside a transaction. It would still not serve a record that an earlier operator's timer made after the last commit.
+- **Waiting at leaps with no rollback,** wherever one line moves the watermark further than the last second's lines did, would pass both cases. It would miss 15,000 timers in one millisecond, and put a raise before nearly every record of a slow stream.
+
+None deletes a special case, and each adds one to the tools.
