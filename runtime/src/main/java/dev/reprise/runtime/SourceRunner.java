@@ -165,6 +165,9 @@ final class SourceRunner extends TaskRunner {
   Task open(Dataflow dataflow) throws IOException {
     source = owner.source(self.operator().name(), url, self.operator().encoding());
     bounded = source.bounded();
+    if (owner.assignment.carriesOn()) {
+      source.carryOn();
+    }
     if (bounded && source instanceof FolderSource folder) {
       folder.readWith(
           owner.listings.computeIfAbsent(self.operator().name(), _ -> new SharedListing()),

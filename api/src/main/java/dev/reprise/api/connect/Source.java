@@ -185,6 +185,12 @@ public interface Source extends Closeable {
   default void expect(List<String> columns) {}
 
   /**
+   * Says, before a partition is opened, that this version of the pipeline has committed an epoch.
+   * An option that excuses something once has then been used.
+   */
+  default void carryOn() {}
+
+  /**
    * The names of the partitions that exist now. Each task of an unbounded source calls this a few
    * times a second, and opens its share of the new ones at {@link Cursor#START}. The first call
    * must be up to date; later ones may answer from a cache that is a second or two old.

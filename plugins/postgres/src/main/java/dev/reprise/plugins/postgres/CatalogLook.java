@@ -4,6 +4,7 @@ import dev.reprise.plugins.postgres.TableVersion.Traits;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -26,9 +27,7 @@ record CatalogLook(
     String earlierTypes,
     int lastDropped,
     boolean logged,
-    boolean mayBeUnlogged,
-    boolean hasChildren,
-    boolean keyIsDeferrable) {
+    boolean mayBeUnlogged) {
 
   /**
    * It is one statement, and so sees whole migrations. A row of the catalog gets a new {@code xmin}
@@ -85,6 +84,7 @@ record CatalogLook(
           SELECT concat(md5(string_agg(xmin::text, ',' ORDER BY attnum))) AS definitions,
             max(attnum) FILTER (WHERE atthasmissing) AS filled,
             coalesce(array_agg(fact ORDER BY attnum), '{}') AS columns,
+            coalesce(array_agg(attnum::text ORDER BY attnum), '{}') AS numbers,
             md5(concat(string_agg(attnum || ' ' || fact, ',' ORDER BY attnum))) AS identities,
             md5(concat(string_agg(attnum || ' ' || fact, ',' ORDER BY attnum) FILTER (WHERE earlier)))
               AS earlier_identities
@@ -117,6 +117,13 @@ record CatalogLook(
   }
 
   private static CatalogLook of(ResultSet row, List<String> wereGenerated) throws SQLException {
+    List<String> allowed = new ArrayList<>();
+    if (row.getBoolean("has_children")) {
+      allowed.add(Traits.CHILDREN);
+    }
+    if (row.getBoolean("key_is_deferrable")) {
+      allowed.add(Traits.DEFERRABLE);
+    }
     var traits =
         new Traits(
             row.getInt("relnatts"),
@@ -134,7 +141,10 @@ record CatalogLook(
                     Stream.of((String[]) row.getArray("generated").getArray()))
                 .distinct()
                 .sorted()
-                .toList());
+                .toList(),
+            List.of((String[]) row.getArray("numbers").getArray()),
+            allowed,
+            null);
     return new CatalogLook(
         new TableVersion(
             row.getLong("oid"),
@@ -148,8 +158,6 @@ record CatalogLook(
         row.getString("earlier_types"),
         row.getInt("last_dropped"),
         row.getBoolean("logged"),
-        row.getBoolean("may_be_unlogged"),
-        row.getBoolean("has_children"),
-        row.getBoolean("key_is_deferrable"));
+        row.getBoolean("may_be_unlogged"));
   }
 }

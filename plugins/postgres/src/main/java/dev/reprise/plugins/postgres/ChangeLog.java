@@ -191,19 +191,15 @@ final class ChangeLog {
     message.get();
     List<String> names = new ArrayList<>();
     List<Long> types = new ArrayList<>();
-    List<Integer> modifiers = new ArrayList<>();
     for (int left = message.getShort(); left > 0; left--) {
       message.get();
       names.add(readName(message));
       types.add(Integer.toUnsignedLong(message.getInt()));
-      modifiers.add(message.getInt());
+      message.getInt();
     }
-    TableVersion.Traits traits = position.table().traits();
-    List<String> wereGenerated = traits == null ? List.of() : traits.generated();
-    logged =
-        new LoggedColumns(names, types, modifiers, expected.names(), wereGenerated, table, control);
+    logged = new LoggedColumns(names, types, expected.names(), position.table(), table, control);
     json = new ChangeJson(control, table, logged.names(), types);
-    if (!repeated && !isAllCopied() && changes >= position.skip()) {
+    if (!repeated && !isExcused() && !isAllCopied() && changes >= position.skip()) {
       List<String> columns =
           IntStream.range(0, names.size())
               .mapToObj(i -> names.get(i) + " " + types.get(i))
@@ -211,6 +207,11 @@ final class ChangeLog {
       watch.checkColumns(position.table(), columns);
       position = position.with(position.table().withColumns(columns));
     }
+  }
+
+  private boolean isExcused() {
+    Excuse excuse = position.table().excuse();
+    return excuse != null && commit.lsn() < excuse.until();
   }
 
   private boolean isAllCopied() {

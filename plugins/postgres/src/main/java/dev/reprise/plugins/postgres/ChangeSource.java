@@ -44,6 +44,7 @@ final class ChangeSource implements Source {
   private final Duration patience;
   private final AtomicLong committed = new AtomicLong();
   private ExpectedColumns expected = new ExpectedColumns(List.of());
+  private boolean carriesOn;
   private volatile @Nullable String holdUp;
   private final List<Thread> reading = new ArrayList<>();
 
@@ -93,6 +94,15 @@ final class ChangeSource implements Source {
   @Override
   public void expect(List<String> columns) {
     expected = new ExpectedColumns(columns);
+  }
+
+  @Override
+  public void carryOn() {
+    carriesOn = true;
+  }
+
+  private ChangePosition startAt(ChangePosition stored) {
+    return carriesOn ? stored : watch.atFirstEpoch(stored);
   }
 
   /** The slot is made later, since a pipeline that is refused would leave it holding the log. */
@@ -183,7 +193,7 @@ final class ChangeSource implements Source {
 
   @Override
   public Reader open(Partition partition, Cursor from) throws IOException {
-    var queue = new ChangeQueue(ChangePosition.of(from), partition.name().equals(ROWS));
+    var queue = new ChangeQueue(startAt(ChangePosition.of(from)), partition.name().equals(ROWS));
     var origin = originOf(partition);
     Thread thread =
         Thread.ofVirtual()
@@ -215,13 +225,14 @@ final class ChangeSource implements Source {
   private void keepReading(ChangeQueue queue, SlotOrigin origin) {
     try {
       if (!queue.ofRows && queue.end().isStart()) {
-        ChangePosition start = handOver.get();
+        ChangePosition start = startAt(handOver.get());
         queue.offer(new byte[0], () -> start);
       }
       while (!queue.ofRows || queue.end().copying()) {
         try (Connection control = connect(url, Map.of())) {
           if (!queue.end().isStart()) {
-            var _ = watch.follow(control, queue.end());
+            ChangePosition now = watch.follow(control, queue.end());
+            while (!now.equals(queue.end()) && !queue.offer(new byte[0], () -> now)) {}
           }
           PostgresTable table = PostgresTable.read(control, url.table);
           expected.check(table);

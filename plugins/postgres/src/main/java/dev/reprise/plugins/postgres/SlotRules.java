@@ -7,12 +7,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A slot has one reader at a time, and gives each change only until that is committed. */
 final class SlotRules implements InputRules {
+  /** The cursor remembers what {@code altered=ignore} has excused, and it excuses no more. */
+  @Override
+  public String inherited(String url, boolean byAFork) {
+    return url.replaceAll("(?<=[?&])altered=ignore(&|$)", "").replaceFirst("[?&]$", "");
+  }
+
   /** The default name is made from the pipeline's, and the fork's position is in its parent's. */
   @Override
   public String inheritedByFork(String url, Address parents) {
+    String kept = inherited(url, true);
     return parents.options().containsKey("slot")
-        ? url
-        : url + (url.contains("?") ? "&" : "?") + "slot=" + ReplicationSlot.of(parents).name();
+        ? kept
+        : kept + (kept.contains("?") ? "&" : "?") + "slot=" + ReplicationSlot.of(parents).name();
   }
 
   /** A new snapshot lacks the deletions that the outputs of the same pipeline still need. */

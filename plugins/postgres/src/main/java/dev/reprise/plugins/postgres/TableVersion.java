@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,6 +43,9 @@ record TableVersion(
    * @param settings the transaction that last set the publication's options
    * @param routes a digest for each of the ways in which the publication had the table
    * @param generated the numbers of the columns that this or an earlier look saw as generated
+   * @param numbers those of the columns that changes have; none if 0.6.0 wrote the cursor
+   * @param allowed those of {@link #CHILDREN} and {@link #DEFERRABLE} that were true of the table
+   * @param excuse the last use of {@code altered=ignore}
    */
   record Traits(
       int lastColumn,
@@ -54,9 +58,29 @@ record TableVersion(
       String publication,
       String settings,
       List<String> routes,
-      List<String> generated) {
+      List<String> generated,
+      List<String> numbers,
+      List<String> allowed,
+      @Nullable Excuse excuse) {
+    static final String CHILDREN = "children";
+    static final String DEFERRABLE = "deferrable";
+
+    /** These are stored among the routes, where a node of 0.6.0 passes over them. */
+    private static final String NUMBER = "number=";
+
+    private static final String ALLOWED = "allowed=";
+    private static final String EXCUSE = "excuse=";
+
+    private static List<String> after(String prefix, List<String> texts) {
+      return texts.stream()
+          .filter(it -> it.startsWith(prefix))
+          .map(it -> it.substring(prefix.length()))
+          .toList();
+    }
+
     private static Traits parse(String text) {
       String[] parts = text.split("~", -1);
+      List<String> routes = List.of(parts[9].split(",", -1));
       return new Traits(
           Integer.parseInt(parts[0]),
           parts[1],
@@ -67,11 +91,40 @@ record TableVersion(
           parts[6],
           parts[7],
           parts[8],
-          List.of(parts[9].split(",", -1)),
-          Arrays.stream(parts).skip(10).toList());
+          routes.stream().filter(it -> !it.contains("=")).toList(),
+          Arrays.stream(parts).skip(10).toList(),
+          after(NUMBER, routes).stream().flatMap(it -> Stream.of(it.split("\\.", 0))).toList(),
+          after(ALLOWED, routes),
+          after(EXCUSE, routes).stream().findFirst().map(Excuse::parse).orElse(null));
+    }
+
+    private Traits with(@Nullable Excuse other) {
+      return new Traits(
+          lastColumn,
+          identities,
+          lastLabel,
+          types,
+          key,
+          toast,
+          horizon,
+          publication,
+          settings,
+          routes,
+          generated,
+          numbers,
+          allowed,
+          other);
     }
 
     private String text() {
+      List<String> more = new ArrayList<>(routes.isEmpty() ? List.of("") : routes);
+      if (!numbers.isEmpty()) {
+        more.add(NUMBER + String.join(".", numbers));
+      }
+      allowed.forEach(it -> more.add(ALLOWED + it));
+      if (excuse != null) {
+        more.add(EXCUSE + excuse.text());
+      }
       return Stream.of(
                   lastColumn,
                   identities,
@@ -82,7 +135,7 @@ record TableVersion(
                   horizon,
                   publication,
                   settings,
-                  String.join(",", routes))
+                  String.join(",", more))
               .map(Object::toString)
               .collect(joining("~"))
           + generated.stream().map(it -> "~" + it).collect(joining());
@@ -112,6 +165,16 @@ record TableVersion(
         + "/"
         + filled
         + columns.stream().map(it -> "/" + URLEncoder.encode(it, UTF_8)).collect(joining());
+  }
+
+  @Nullable Excuse excuse() {
+    return traits == null ? null : traits.excuse;
+  }
+
+  TableVersion with(@Nullable Excuse excuse) {
+    return traits == null
+        ? this
+        : new TableVersion(oid, file, definitions, traits.with(excuse), filled, columns);
   }
 
   TableVersion withColumns(List<String> next) {

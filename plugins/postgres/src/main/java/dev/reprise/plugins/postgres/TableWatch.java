@@ -1,8 +1,11 @@
 package dev.reprise.plugins.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.reprise.plugins.postgres.TableVersion.Traits;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,6 +14,7 @@ import java.util.List;
  * new label of an enum, and a move of the same rows to a new file.
  *
  * @param table its name, as the URL has it
+ * @param ignoresAlterations whether the URL says so, which counts for one {@link Excuse}
  */
 record TableWatch(
     String table, String publication, boolean ignoresTruncation, boolean ignoresAlterations) {
@@ -18,20 +22,49 @@ record TableWatch(
   /** Refuses a table whose changes can't be followed. */
   TableVersion first(Connection connection) throws SQLException {
     CatalogLook now = look(connection, TableVersion.NONE);
-    checkKind(now);
-    return now.version();
+    checkKind(List.of(), now);
+    return ignoresAlterations ? excused(connection, TableVersion.NONE, now) : now.version();
   }
 
-  /** Goes on to what the catalog has now. The columns stay, as the log may be far behind that. */
+  /** Where a version of the pipeline starts, if it has not yet committed an epoch. */
+  ChangePosition atFirstEpoch(ChangePosition read) {
+    return ignoresAlterations ? read.with(read.table().with(Excuse.UNUSED)) : read;
+  }
+
+  /**
+   * Goes on to what the catalog has now. The columns stay, as the log may be far behind that,
+   * unless their change is excused.
+   */
   ChangePosition follow(Connection connection, ChangePosition read) throws SQLException {
     TableVersion was = read.table();
     CatalogLook now = look(connection, was);
-    checkKind(now);
-    checkColumns(was, now.version().columns());
+    // Release 0.6.0 noted no use of the option.
+    boolean excuses =
+        was.excuse() == null ? ignoresAlterations : Excuse.UNUSED.equals(was.excuse());
+    new TableWatch(table, publication, ignoresTruncation, excuses).compare(connection, read, now);
+    return read.with(
+        excuses
+            ? excused(connection, was, now)
+            : now.version().withColumns(was.columns()).with(was.excuse()));
+  }
+
+  private static TableVersion excused(Connection connection, TableVersion was, CatalogLook now)
+      throws SQLException {
+    Traits before = requireNonNullElse(was.traits(), now.traits());
+    return now.version()
+        .with(
+            new Excuse(ReplicationSlot.logEnd(connection), before.numbers(), before.identities()));
+  }
+
+  private void compare(Connection connection, ChangePosition read, CatalogLook now)
+      throws SQLException {
+    TableVersion was = read.table();
+    Traits traits = was.traits();
+    checkKind(traits == null ? List.of() : traits.allowed(), now);
+    stopIfColumnsDiffer(was, now.version().columns());
     stopIf(
         now.version().filled() > was.filled(),
         "a column was added with a default, which the earlier rows now have");
-    Traits traits = was.traits();
     if (traits != null) {
       checkPublication(traits, now.traits());
       checkDefinitions(
@@ -40,7 +73,6 @@ record TableWatch(
     if (now.version().file() != was.file()) {
       checkNewFile(connection, was, now);
     }
-    return read.with(now.version().withColumns(was.columns()));
   }
 
   private CatalogLook look(Connection connection, TableVersion was) throws SQLException {
@@ -52,17 +84,19 @@ record TableWatch(
                     + " a new pipeline or as a new input"));
   }
 
-  private void checkKind(CatalogLook now) {
+  private void checkKind(List<String> allowed, CatalogLook now) {
+    List<String> fresh = new ArrayList<>(now.traits().allowed());
+    fresh.removeAll(allowed);
     if (!now.logged()) {
       throw new IllegalArgumentException(
           "the table is UNLOGGED, so the log lacks its changes. Run ALTER TABLE %s SET LOGGED, and read it anew"
               .formatted(table));
-    } else if (now.hasChildren() && !ignoresAlterations) {
+    } else if (fresh.contains(Traits.CHILDREN) && !ignoresAlterations) {
       throw new IllegalArgumentException(
           "other tables inherit from this one. Its key does not hold among them, and the log does"
               + " not say which rows come and go with one. Read each as a table of its own, and to"
               + " have just this one's own rows, add altered=ignore to the input's URL");
-    } else if (now.keyIsDeferrable() && !ignoresAlterations) {
+    } else if (fresh.contains(Traits.DEFERRABLE) && !ignoresAlterations) {
       throw new IllegalArgumentException(
           "the table's primary key is DEFERRABLE, so two rows may share a key in the log. Make it"
               + " NOT DEFERRABLE, or if no transaction ever lets two rows share one, add"
@@ -70,8 +104,13 @@ record TableWatch(
     }
   }
 
-  /** Columns keep their order, and new ones come last. */
+  /** Checks the columns of changes that no excuse covers. */
   void checkColumns(TableVersion was, List<String> next) {
+    new TableWatch(table, publication, ignoresTruncation, false).stopIfColumnsDiffer(was, next);
+  }
+
+  /** Columns keep their order, and new ones come last. */
+  private void stopIfColumnsDiffer(TableVersion was, List<String> next) {
     for (int i = 0; i < was.columns().size(); i++) {
       String column = was.columns().get(i);
       if (i >= next.size() || !next.get(i).equals(column)) {
@@ -148,7 +187,7 @@ record TableWatch(
   private void stop(String how) {
     if (!ignoresAlterations) {
       throw new IllegalArgumentException(
-          "the table was altered: %s, and the log has no changes for that. If the values that the pipeline reads are as they were, add altered=ignore to the input's URL"
+          "the table was altered: %s, and the log has no changes for that. If the values that the pipeline reads are as they were, give the input's URL with altered=ignore in an upgrade, which excuses only what has been altered by then"
               .formatted(how));
     }
   }

@@ -29,6 +29,7 @@ abstract class FollowedTable {
   final List<JsonNode> changes = new ArrayList<>();
   final Map<String, String> options = new HashMap<>(Map.of("user", "postgres"));
   List<String> expected = List.of();
+  boolean carriesOn;
   int port = server.port();
   Source source;
   Source.Reader reader;
@@ -83,6 +84,9 @@ abstract class FollowedTable {
     close();
     source = newSource();
     source.expect(expected);
+    if (carriesOn) {
+      source.carryOn();
+    }
     reader = source.open(partition(ChangePosition.of(from).copying() ? "rows" : "changes"), from);
   }
 

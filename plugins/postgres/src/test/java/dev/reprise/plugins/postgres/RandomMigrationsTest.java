@@ -1,6 +1,7 @@
 package dev.reprise.plugins.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.connect.Source.Cursor;
@@ -107,6 +108,49 @@ class RandomMigrationsTest extends FollowedTable {
       return;
     }
     assertThat(copy()).isEqualTo(rows());
+  }
+
+  /**
+   * One column replaces another within a backlog, among other migrations, and the user excuses
+   * that. The input may stop only if the two differ in some change.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anExcusedBacklogGivesThePresentColumnsValuesOrStops(int seed) throws Exception {
+    random = new SplittableRandom(seed);
+    String type = List.of("int", "int8", "numeric(9, 2)", "float8", "text").get(random.nextInt(5));
+    boolean addedLate = random.nextBoolean();
+    sql(
+        "CREATE TABLE # (id int PRIMARY KEY, x int, v int, y int); ALTER TABLE # REPLICA IDENTITY"
+            + " FULL;"
+            + (random.nextBoolean() ? "ALTER TABLE # DROP x;" : "")
+            + (addedLate ? "" : "ALTER TABLE # ADD w " + type));
+    expected = List.of("id", "v");
+    open(Cursor.START);
+    catchUp();
+    close();
+    boolean differs = random.nextBoolean();
+    sql(
+        (addedLate ? "ALTER TABLE # ADD w " + type + ";" : "")
+            + "INSERT INTO # (id, v, w) VALUES (1, 10, 10), (2, 20, %d);"
+                .formatted(differs ? 25 : 20)
+            + (random.nextBoolean() ? "ALTER TABLE # DROP v;" : "ALTER TABLE # RENAME v TO old;")
+            + "ALTER TABLE # RENAME w TO v;"
+            + (random.nextBoolean() ? "ALTER TABLE # DROP y;" : "")
+            + (random.nextBoolean() ? "ALTER TABLE # ADD z int;" : "")
+            + "INSERT INTO # (id, v) VALUES (3, 30)");
+    options.put("altered", "ignore");
+    open(reader.cursor());
+    if (differs) {
+      assertThatIOException().isThrownBy(this::catchUp).withMessageContaining("took the name");
+      return;
+    }
+    catchUp();
+    assertThat(changes.stream().map(it -> it.at("/after/v").asDouble()))
+        .containsExactly(10.0, 20.0, 30.0);
+
+    sql("ALTER TABLE # ALTER v TYPE int USING 0; DELETE FROM #");
+    assertThatIOException().isThrownBy(this::catchUp).withMessageContaining("was altered");
   }
 
   private void migrate(Connection connection) throws Exception {

@@ -144,6 +144,49 @@ class TableWatchTest extends FollowedTable {
     assertThat(changes.getLast().at("/before/e").asText()).isEqualTo("b");
   }
 
+  /** The first epoch may commit before the reader has looked at the table. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anExcuseCoversWhatWasAlteredWhenItsVersionBeganAndNoMore(boolean restarts) throws Exception {
+    followOneRow();
+    close();
+    sql(
+        "UPDATE # SET v = 2; ALTER TABLE # ALTER v TYPE int8; CREATE TABLE #_child () INHERITS"
+            + " (#)");
+    options.put("altered", "ignore");
+    open(reader.cursor());
+    carriesOn = true;
+    open(reader.cursor());
+    sql("UPDATE ONLY # SET v = 3");
+    catchUp();
+    assertThat(changes).hasSize(3);
+
+    sql("ALTER TABLE # ALTER v TYPE numeric USING v * 100; UPDATE ONLY # SET v = 4");
+    if (restarts) {
+      open(reader.cursor());
+    }
+    assertThatIOException().isThrownBy(this::catchUp).withMessageContaining("another type");
+    assertThat(changes).hasSize(3);
+
+    carriesOn = false;
+    open(reader.cursor());
+    catchUp();
+    options.remove("altered");
+    open(reader.cursor());
+    sql("UPDATE ONLY # SET v = 5");
+    catchUp();
+    assertThat(changes).hasSize(5);
+  }
+
+  @Test
+  void noLaterVersionInheritsAnExcuse() {
+    var rules = new SlotRules();
+    assertThat(rules.inherited("postgres-cdc://h/d/t?altered=ignore", false))
+        .isEqualTo("postgres-cdc://h/d/t");
+    assertThat(rules.inherited("postgres-cdc://h/d/t?altered=ignore&user=u&altered=ignore", true))
+        .isEqualTo("postgres-cdc://h/d/t?user=u");
+  }
+
   @Test
   void aCursorThatHasNoTraitsIsReadOnAndGetsThem() throws Exception {
     followOneRow();
@@ -207,6 +250,13 @@ class TableWatchTest extends FollowedTable {
           | DROP a; RENAME twin TO a | a b | 20 25
           | RENAME a TO c; RENAME b TO a | a |
           | DROP a; RENAME b TO a | a |
+          | DROP a; RENAME b TO a; ADD d int | a |
+          | DROP a; RENAME twin TO a; ADD d int | a b | 20 25
+          | DROP a; RENAME b TO a; DROP twin | a |
+          | DROP a; RENAME other TO a | a |
+          | RENAME a TO c; RENAME other TO a | a |
+          | DROP a; RENAME exact TO a | a b | 20 25
+          | DROP a; RENAME near TO a | a |
           | RENAME a TO c; RENAME b TO a; ADD d int | a |
           | RENAME a TO c; RENAME b TO a; RENAME c TO b; ADD d int | a b |
           | RENAME a TO c; RENAME twin TO a; ADD d int | a b | 20 25
@@ -220,7 +270,8 @@ class TableWatchTest extends FollowedTable {
       String first, String migration, String read, String values) throws Exception {
     sql(
         """
-        CREATE TABLE # (id int PRIMARY KEY, %s a int, b int, wide bigint, twin int);
+        CREATE TABLE # (id int PRIMARY KEY, %s a int, b int, wide bigint, twin int,
+          other bigint, exact numeric(6, 2), near numeric(6, 2));
         ALTER TABLE # REPLICA IDENTITY FULL; INSERT INTO # (id) VALUES (1)
         """
             .formatted(first == null ? "" : first));
@@ -228,7 +279,7 @@ class TableWatchTest extends FollowedTable {
     catchUp();
     close();
     sql(
-        "INSERT INTO # (id, a, b, twin) VALUES (2, 20, 25, 20)"
+        "INSERT INTO # (id, a, b, twin, other, exact, near) VALUES (2, 20, 25, 20, 25, 20, 20.25)"
             + ("; " + migration).replace(";", "; ALTER TABLE #"));
     options.put("altered", "ignore");
     expected = List.of(read.split(" "));
