@@ -4,7 +4,7 @@
 source "$(dirname "$0")/../lib.sh"
 source "$HERE/common.sh"
 build_copy; up 1 --memory 128m; echo 1 | arrive a.log
-submit copy.jar --parallelism 1 --epoch 1s --in 'in=in?follow=true&files=*.log&repeats=new' --out out=out
+submit copy.jar --parallelism 1 --epoch 1s --in 'in=in?follow=true&files=*.log&repeats=rotated' --out out=out
 within 40 has_lines 1 || broken "no output"
 mv in/a.log in/a.log.1; echo 2 >in/a.log
 within 20 has_lines 2 || broken "the new log was not read"

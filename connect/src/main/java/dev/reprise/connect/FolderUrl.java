@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.connect.rolling.FileFormats;
 import dev.reprise.connect.source.FileAnswers;
+import dev.reprise.connect.source.FileAnswers.Feed;
 import dev.reprise.connect.source.FileChoices;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
@@ -113,16 +114,22 @@ public record FolderUrl(String folder, boolean follow) {
   }
 
   /**
-   * {@code answered=}, which {@code reprise answer} writes, and {@code repeats=new}, which spares a
-   * feed those questions. That is off because a file that is put back would be read twice. Turn it
-   * on if names are used again for new batches (journal/file-ledger.md).
+   * {@code answered=}, which {@code reprise answer} writes, and {@code repeats=new} or {@code
+   * rotated}, which spare a feed those questions. They are off because a file that is put back
+   * would be read twice. Give one if names are used again, by batches or by logs
+   * (journal/file-ledger.md).
    */
   public static FileAnswers answers(String inputUrl) {
     return takeAnswers(new Options(inputUrl));
   }
 
   private static FileAnswers takeAnswers(Options options) {
-    boolean alwaysNew = "new".equals(options.take("repeats", "ask|new", "ask or new"));
+    Feed feed =
+        switch (options.take("repeats", "ask|new|rotated", "ask, new or rotated")) {
+          case "new" -> Feed.BATCHES;
+          case "rotated" -> Feed.LOGS;
+          case null, default -> Feed.UNDECLARED;
+        };
     List<String> given = takeAnswered(options);
     Function<String, Set<String>> questions =
         answer ->
@@ -131,7 +138,7 @@ public record FolderUrl(String folder, boolean follow) {
                 .map(it -> it.substring(answer.length()))
                 .collect(toSet());
     return new FileAnswers(
-        alwaysNew, questions.apply(NEW), questions.apply(REPEAT), takeFiles(options, PUT_BACK));
+        feed, questions.apply(NEW), questions.apply(REPEAT), takeFiles(options, PUT_BACK));
   }
 
   private static List<String> takeAnswered(Options options) {

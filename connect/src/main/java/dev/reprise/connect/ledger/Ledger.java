@@ -268,10 +268,11 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Ends an epoch. The result completes once the rows so far are durable. */
-  public CompletableFuture<LedgerSnapshot> snapshot(long epoch, List<Question> questions) {
+  public CompletableFuture<LedgerSnapshot> snapshot(
+      long epoch, List<Question> questions, boolean newMeansBatches) {
     return requireNonNull(state)
         .snapshot(epoch)
-        .thenApply(runs -> new LedgerSnapshot(shareId, runs, questions));
+        .thenApply(runs -> new LedgerSnapshot(shareId, runs, questions, newMeansBatches));
   }
 
   private static byte[] key(char kind, Object detail, String name) {

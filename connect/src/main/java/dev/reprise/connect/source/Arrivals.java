@@ -3,6 +3,7 @@ package dev.reprise.connect.source;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.source.FileAnswers.Feed;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.LedgerSnapshot.Question;
@@ -42,6 +43,9 @@ final class Arrivals {
 
   private static final String IN_PLACE =
       "was either touched, or overwritten with the bytes that were read from it";
+
+  private static final String GROWN =
+      "was either appended to, or overwritten with the bytes that were read from it and more";
 
   /** So much of a question's id stands for the file's arrival, and the rest for its bytes. */
   private static final int ARRIVAL_DIGITS = 16;
@@ -89,12 +93,13 @@ final class Arrivals {
   Arrivals(
       FolderSource source,
       FolderSource.Following means,
+      FileAnswers answers,
       List<Question> committed,
       long namelessUntil) {
     this.namelessUntil = namelessUntil;
     this.source = source;
     this.ledger = means.ledger();
-    this.answers = means.answers();
+    this.answers = answers;
     this.seen = means.seen();
     this.calledNew =
         answers.fresh().stream()
@@ -180,7 +185,8 @@ final class Arrivals {
   }
 
   /** Returns what counts as read of the file already, or null if it must wait. */
-  @Nullable FileGeneration judge(String name, Entry entry) throws IOException {
+  @Nullable FileGeneration judge(String name, FolderListing listing) throws IOException {
+    Entry entry = Objects.requireNonNull(listing.inputs.get(name));
     Waiting before = waiting.put(name, new Waiting());
     FileScan scan = before == null ? null : grownScan(before, entry);
     Ledger.Use use = ledger.use(name);
@@ -194,8 +200,19 @@ final class Arrivals {
     file.listed = entry;
     file.scan = scan;
     file.inPlace = inPlace.remove(name) || (before != null && before.inPlace);
-    FileGeneration start = readBeforeAnother(scan, entry, use);
-    if (start == null) {
+    FileGeneration start;
+    FileGeneration returned = readBeforeAnother(scan, entry, use);
+    FileGeneration own = returned != null ? returned : use.last();
+    if (calledNew.contains(arrival(name, use))) {
+      start = NEW;
+    } else if (own != null && mayBeRewritten(own, scan, listing, file)) {
+      // More bytes settle nothing, since a longer batch starts alike too.
+      file.inPlace |= entry.length() == own.length();
+      var doubt = new Likeness(own, false);
+      start = ask(question(scan, doubt, use, file.inPlace ? IN_PLACE : GROWN), doubt, use, file);
+    } else if (returned != null) {
+      start = returned;
+    } else {
       start =
           likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
               ? NEW
@@ -243,30 +260,17 @@ final class Arrivals {
       throws IOException {
     FileGeneration extended = likeness.extended();
     FileGeneration last = use.last();
-    if (calledNew.contains(arrival(scan.name, use))) {
-      return NEW;
-    }
-    file.inPlace |=
-        answers.alwaysNew()
-            && last != null
-            && last.equals(extended)
-            && (mayHaveGrown(last, scan.name, entry)
-                || source.hasChangedVolume(ReadSoFar.of(last).traits(), entry));
-    // If repeats are new, more bytes settle nothing: a longer batch starts alike too.
-    boolean mustAsk = file.inPlace && answers.alwaysNew();
-    if (!mustAsk
-        && last != null
+    if (last != null
         && extended != null
         && isSameFile(last, scan, entry)
         && !seen.readSuccessorOf(scan.name, ReadSoFar.of(last))) {
       return last;
     }
-    if (answers.alwaysNew() && !mustAsk) {
+    if (answers.alwaysNew()) {
       return NEW;
     }
     // Release 0.1.0 took no checksum of what it read, so nothing shows that a file extends that.
     if (last != null
-        && !mustAsk
         && last.equals(extended)
         && entry.length() > last.length()
         && !likeness.mayBePart()
@@ -280,7 +284,13 @@ final class Arrivals {
       file.owesNothing = scan.isBare();
       return null;
     }
-    Question question = question(scan, likeness, use, file.inPlace);
+    return ask(question(scan, likeness, use, file.inPlace ? IN_PLACE : null), likeness, use, file);
+  }
+
+  /** Returns what counts as read if the question has been answered, and otherwise null. */
+  private @Nullable FileGeneration ask(
+      Question question, Likeness likeness, Ledger.Use use, Waiting file) throws IOException {
+    FileGeneration extended = likeness.extended();
     if (!answers.repeats().contains(question.id()) && !question.id().equals(use.dismissed())) {
       file.question = question;
       return null;
@@ -289,7 +299,7 @@ final class Arrivals {
       return extended;
     }
     // More of the earlier file may yet come, so this one is judged again if it grows.
-    ledger.dismiss(scan.name, question.id());
+    ledger.dismiss(question.file(), question.id());
     file.owesNothing = true;
     return null;
   }
@@ -298,9 +308,7 @@ final class Arrivals {
   private @Nullable FileGeneration readBeforeAnother(FileScan scan, Entry entry, Ledger.Use use)
       throws IOException {
     FileGeneration last = use.last();
-    if (last == null
-        || ReadSoFar.of(last).traits().id().equals(entry.id())
-        || calledNew.contains(arrival(scan.name, use))) {
+    if (last == null || ReadSoFar.of(last).traits().id().equals(entry.id())) {
       return null;
     }
     FileRead own = ledger.readingOf(entry.id().key());
@@ -311,15 +319,27 @@ final class Arrivals {
     return isSameFile(read, scan, entry) ? read : null;
   }
 
-  /** With no time of birth, a file that has grown looks like a new one that was given its inode. */
-  private boolean mayHaveGrown(FileGeneration last, String name, Entry entry) throws IOException {
-    FileId was = ReadSoFar.of(last).traits().id();
-    return !source.remote
-        && was.number() == entry.id().number()
-        && !was.equals(entry.id())
-        && last.gaveRecords()
-        && entry.length() > last.length()
-        && !source.lister.knowsBirthOf(name);
+  /**
+   * Whether a file of a declared feed starts with all that was read, and neither its id nor the
+   * declaration says which of its records are new.
+   */
+  private boolean mayBeRewritten(
+      FileGeneration read, FileScan scan, FolderListing listing, Waiting file) throws IOException {
+    Entry now = Objects.requireNonNull(listing.inputs.get(scan.name));
+    FileTraits was = ReadSoFar.of(read).traits();
+    if (!answers.alwaysNew() || !read.gaveRecords() || now.length() < read.length()) {
+      return false;
+    }
+    boolean longer = now.length() > was.length();
+    boolean touched = was.modifiedMillis() != now.modifiedMillis();
+    boolean inDoubt =
+        was.id().equals(now.id())
+            ? (longer ? answers.feed() == Feed.BATCHES : touched && answers.feed() != Feed.LOGS)
+            : longer
+                && was.id().isKnown()
+                && !source.isAnotherFile(scan.name, was, now, listing.hasMovedSince(was));
+    return (inDoubt || file.inPlace || source.hasChangedVolume(was, now))
+        && Likeness.startsWith(ReadSoFar.of(read), scan);
   }
 
   /** Whether it is the very file that was read, which was only away, and may have grown. */
@@ -330,7 +350,8 @@ final class Arrivals {
     boolean same =
         source.remote
             ? untouched && was.id().equals(entry.version())
-            : was.id().equals(entry.id()) && (untouched || entry.length() > was.length());
+            : was.id().equals(entry.id())
+                && (untouched || entry.length() > was.length() || answers.feed() == Feed.LOGS);
     return same
         && was.id().isKnown()
         && last.length() <= entry.length()
@@ -338,15 +359,16 @@ final class Arrivals {
   }
 
   private static Question question(
-      FileScan scan, Likeness likeness, Ledger.Use use, boolean inPlace) throws IOException {
+      FileScan scan, Likeness likeness, Ledger.Use use, @Nullable String inPlace)
+      throws IOException {
     FileGeneration extended = likeness.extended();
     boolean part = extended == null || likeness.mayBePart();
     long shared = part ? scan.length() : Objects.requireNonNull(extended).length();
     String reason;
     if (likeness.provesNew()) {
       reason = "is no newer than files whose ids release 0.4.0 forgot, and may be one renamed";
-    } else if (inPlace) {
-      reason = IN_PLACE;
+    } else if (inPlace != null) {
+      reason = inPlace;
     } else if (part) {
       reason = "may be the start of a longer file of that name that was read";
     } else if (shared == scan.length()) {
@@ -382,9 +404,14 @@ final class Arrivals {
             source.folder.url(),
             first.reason(),
             count == 1 ? "" : ", as do at least " + (count - 1) + " more",
-            first.reason().equals(IN_PLACE)
-                ? ""
-                : ". If such files are always new, add repeats=new to the input's options");
+            switch (first.reason()) {
+              case IN_PLACE -> "";
+              case GROWN ->
+                  answers.feed() == Feed.BATCHES
+                      ? ". If files are only ever appended to, give the input repeats=rotated"
+                      : "";
+              default -> ". If such files are always new, add repeats=new to the input's options";
+            });
   }
 
   /** Adds a sentence for each file that was lately written again and read on. */

@@ -182,6 +182,11 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
     return read.offset() - before.offset() == left ? Status.ENDED : Status.MORE;
   }
 
+  /** The file counts as ending here, whatever follows. */
+  long visibleLength() {
+    return Long.MAX_VALUE;
+  }
+
   /** Reads on from the position, and checks the bytes just before it. */
   final int fill(byte[] buffer, int wanted) throws IOException {
     if (wanted == 0) {
@@ -189,7 +194,8 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
     }
     ReadSoFar from = read;
     int tail = from.tailBytes();
-    var into = ByteBuffer.wrap(buffer, START - tail, tail + wanted);
+    int visible = Math.clamp(visibleLength() - from.offset(), 0, wanted);
+    var into = ByteBuffer.wrap(buffer, START - tail, tail + visible);
     int got = readAt(from.offset() - tail, into) - tail;
     if (got < 0 || Checked.crc32c(buffer, START - tail, tail) != from.tailCrc32c()) {
       throw changed();

@@ -30,6 +30,11 @@ final class FolderListing {
     Entry(long length, FileId id, long modifiedMillis) {
       this(length, id, modifiedMillis, FileId.UNKNOWN);
     }
+
+    /** The same file with an earlier length and time of writing. */
+    Entry asItWas(FileTraits earlier) {
+      return new Entry(earlier.length(), id, earlier.modifiedMillis(), version, volume);
+    }
   }
 
   /**

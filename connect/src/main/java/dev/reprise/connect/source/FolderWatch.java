@@ -8,6 +8,7 @@ import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.ledger.Share;
 import dev.reprise.connect.ledger.Trail;
+import dev.reprise.connect.source.FileAnswers.Feed;
 import dev.reprise.connect.source.FolderListing.Directory;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.Parallel;
@@ -46,6 +47,9 @@ final class FolderWatch {
   /** How long after its copy is first listed the original of a renamed object may take to go. */
   private static final Duration RENAMING = Duration.ofSeconds(5);
 
+  /** From this feature level, batches and rotated logs each have their own declaration. */
+  private static final int LEVEL_WITH_FEEDS = 7;
+
   /** What may be read again for checksums at one listing, in 1,000 reads, or 2 if remote. */
   private static final int RECOVERY_BYTES = 16 << 20;
 
@@ -60,6 +64,8 @@ final class FolderWatch {
   private final FolderSource source;
   private final Predicate<String> owns;
   private final FolderSource.Following means;
+  private final boolean newMeansBatches;
+  private final FileAnswers answers;
   private final RecentlyDeleted deleted;
   private final GrownElsewhere grown;
   private final FormerNames formerNames;
@@ -117,6 +123,16 @@ final class FolderWatch {
     this.seen = means.seen();
     this.owns = share::has;
     this.slowRenames = new SlowRenames(source);
+    boolean saysNew = means.answers().feed() == Feed.BATCHES;
+    this.newMeansBatches =
+        means.level() >= LEVEL_WITH_FEEDS
+            && (!saysNew
+                || ReadInFolder.isBeforeFirstEpoch(restored)
+                || restored.stream()
+                    .map(TaskSnapshot::ledger)
+                    .anyMatch(it -> it != null && it.newMeansBatches()));
+    this.answers =
+        saysNew && !newMeansBatches ? means.answers().with(Feed.EITHER) : means.answers();
     Ledger ledger = means.ledger();
     ledger.restore(restored, share);
     this.deleted =
@@ -124,7 +140,7 @@ final class FolderWatch {
             owns, restored.stream().flatMap(task -> task.deleted().stream()).toList());
     this.grown = new GrownElsewhere(source, ledger);
     var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
-    this.arrivals = new Arrivals(source, means, asked, deleted.namelessUntil());
+    this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil());
     this.formerNames = new FormerNames(source, owns, ledger, this::readOf);
     for (TaskSnapshot task : restored) {
       for (FileRead file : ReadInFolder.deleted(task).toList()) {
@@ -153,14 +169,21 @@ final class FolderWatch {
   }
 
   boolean repeatsAreNew() {
-    return means.answers().alwaysNew();
+    return answers.alwaysNew();
+  }
+
+  boolean isOnlyAppendedTo() {
+    return answers.feed() == Feed.LOGS;
+  }
+
+  /** Whether a file must stay as it was found. An object can't be written to in place. */
+  boolean takesWholeBatches() {
+    return answers.feed() == Feed.BATCHES && !source.remote;
   }
 
   /** Whether its owner says that a file stands for the one which a step back must read again. */
   boolean isPutBack(String name) {
-    return !started
-        && means.answers().putBack().contains(name)
-        && seen.owedAfterStepBack(name) != null;
+    return !started && answers.putBack().contains(name) && seen.owedAfterStepBack(name) != null;
   }
 
   FolderListing listing() {
@@ -252,6 +275,7 @@ final class FolderWatch {
     }
     roundAtBarrier = first.round;
     formerNames.barrier();
+    seen.forgetUndone();
     ToLongFunction<String> alike = RenamedFiles.alike(listing, source.remote);
     for (FollowedFile file : open.values()) {
       if (listing.inputs.containsKey(file.name) && !cameAfter(first.round, file.name)) {
@@ -379,7 +403,7 @@ final class FolderWatch {
     for (FollowedFile file : List.copyOf(open.values())) {
       noteIfMovedWhileEmpty(file, now);
       if (!waitsFor(file.name) && !stays(file, recent)) {
-        boolean inPlace = file.showsOverwritingIn(listing);
+        boolean inPlace = file.showsOverwritingIn(listing) || file.isTouchedBatchIn(listing);
         slowRenames.left(file, listing);
         retire(file, now);
         if (inPlace) {
@@ -389,7 +413,7 @@ final class FolderWatch {
     }
 
     if (!started) {
-      new OwedFiles(source, listing, open).check(seen, owns, means.answers());
+      new OwedFiles(source, listing, open).check(seen, owns, answers);
     }
     if (round == 1) {
       formerNames.recall(listing);
@@ -434,7 +458,11 @@ final class FolderWatch {
 
   private boolean stays(FollowedFile file, List<String> recent) throws IOException {
     Entry now = listing.inputs.get(file.name);
-    if (now == null || !now.equals(file.listed)) {
+    boolean rewritten = file.isRewrittenBatchIn(listing);
+    if (rewritten && file.hasGivenItsBatch()) {
+      return false;
+    }
+    if (now == null || !now.equals(file.listed) || rewritten) {
       // Whoever renames an object has both names for a moment.
       long after =
           source.remote ? Math.min(file.listedInRound, roundAtBarrier) : file.listedInRound;
@@ -444,10 +472,30 @@ final class FolderWatch {
       }
       file.listed = now;
       FileId version = requireNonNull(now).version().isKnown() ? now.version() : file.id();
-      file.read = described(file.read, now, source.remote ? version : now.id());
+      FileTraits was = file.read.traits();
+      Entry batch =
+          rewritten && file.holdsBatch()
+              ? now.asItWas(was)
+              : arrivals.statusOf(file.name) == null
+                  ? firstFound(file.name, now, was.length())
+                  : now;
+      file.read = described(file.read, batch, source.remote ? version : now.id());
     }
     file.listedInRound = round;
     return true;
+  }
+
+  /**
+   * A batch as it was when it first had more than so many bytes, if the attempt that found it so
+   * has been undone.
+   */
+  private Entry firstFound(String name, Entry now, long beyond) {
+    return seen.undone(name, now.id())
+        .map(ReadSoFar::traits)
+        .filter(it -> takesWholeBatches() && it.length() > beyond && it.length() <= now.length())
+        .min(Comparator.comparingLong(FileTraits::length))
+        .map(now::asItWas)
+        .orElse(now);
   }
 
   private ReadSoFar described(ReadSoFar read, Entry entry, FileId id) {
@@ -555,7 +603,7 @@ final class FolderWatch {
         file.forgetEnd();
         arrivals.left(name, file.read, 0);
       }
-      FileGeneration from = arrivals.judge(name, entry(name));
+      FileGeneration from = arrivals.judge(name, listing);
       if (from == null) {
         file.read = file.read.withAll(arrivals.owesNothing(name));
         return;
@@ -609,7 +657,7 @@ final class FolderWatch {
               .formatted(name, source.folder.url(), twin));
       return;
     }
-    FileGeneration from = arrivals.judge(name, entry);
+    FileGeneration from = arrivals.judge(name, listing);
     if (from == null) {
       ReadSoFar unread = described(arrivals.numbered(name, ReadSoFar.of(Cursor.START)), entry, id);
       found.add(
@@ -622,7 +670,8 @@ final class FolderWatch {
 
   private FileRead startAt(String name, FileGeneration from, Entry entry, FileId id) {
     ReadSoFar read =
-        described(ReadSoFar.of(from), entry, id).withAll(entry.length() == from.length());
+        described(ReadSoFar.of(from), firstFound(name, entry, from.length()), id)
+            .withAll(entry.length() == from.length());
     if (from.length() > 0 && !read.all()) {
       seen.saw(name, read);
     }
@@ -635,7 +684,7 @@ final class FolderWatch {
   }
 
   CompletableFuture<LedgerSnapshot> snapshotLedger(long epoch) {
-    return means.ledger().snapshot(epoch, arrivals.questions());
+    return means.ledger().snapshot(epoch, arrivals.questions(), newMeansBatches);
   }
 
   private void listInBackground() throws IOException {

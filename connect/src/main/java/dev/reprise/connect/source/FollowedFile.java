@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
@@ -145,8 +147,49 @@ final class FollowedFile extends FileReader {
       return !source.isAnotherFile(name, read.traits(), now, moved);
     }
     return read.all()
+        && !watch.isOnlyAppendedTo()
         && now.length() == read.offset()
         && source.isTouched(name, read.traits(), now, moved);
+  }
+
+  /** A batch ends where it did when it was found, since any more could be the next one's. */
+  @Override
+  long visibleLength() {
+    return watch.takesWholeBatches() && id().isKnown() && !mayBeMended
+        ? read.traits().length()
+        : Long.MAX_VALUE;
+  }
+
+  /** Whether it is a batch that has been written to in place since it was found. */
+  boolean isRewrittenBatchIn(FolderListing listing) throws IOException {
+    Entry now = listing.inputs.get(name);
+    FileTraits was = read.traits();
+    return now != null
+        && now.length() >= visibleLength()
+        && (now.length() > was.length() || now.modifiedMillis() != was.modifiedMillis())
+        && watch.arrivals.statusOf(name) == null
+        && !watch.isPutBack(name)
+        && !source.isAnotherFile(name, was, now, listing.hasMovedSince(was));
+  }
+
+  /** The same, if it is no longer than it was. */
+  boolean isTouchedBatchIn(FolderListing listing) throws IOException {
+    return isRewrittenBatchIn(listing)
+        && requireNonNull(listing.entry(name)).length() == visibleLength();
+  }
+
+  private boolean hasReachedItsEnd() {
+    return read.offset() >= visibleLength() || lengthSeen == visibleLength();
+  }
+
+  /** Whether it had a record when it was found, or may yet prove to have had one. */
+  boolean holdsBatch() {
+    return gaveRecords() || !hasReachedItsEnd();
+  }
+
+  /** Whether all its batch's records have been read, and it still ends with them there. */
+  boolean hasGivenItsBatch() throws IOException {
+    return gaveRecords() && hasReachedItsEnd() && read.isLastIn(folder, name);
   }
 
   /** If repeats are new, the next attempt must not take the same bytes for the same records. */
@@ -233,7 +276,7 @@ final class FollowedFile extends FileReader {
     if (inQuote) {
       allowMending();
     }
-    read = read.withAll(lengthSeen == read.offset());
+    read = read.withAll(lengthSeen == read.offset() && !isRewrittenBatchIn(watch.listing()));
     if (read.offset() > before.offset()) {
       grewAt = wholeAt = now;
     }

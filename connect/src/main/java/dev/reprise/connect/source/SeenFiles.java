@@ -67,6 +67,9 @@ public final class SeenFiles {
   private final Supplier<String> names;
   private final Map<String, List<ReadSoFar>> rolledBack = new HashMap<>();
 
+  /** The same readings, which this attempt consults until its first barrier. */
+  private final Map<String, List<ReadSoFar>> undone = new HashMap<>();
+
   /** The files that have a note in the open epoch, and the {@link #weight} of it. */
   private final Map<String, Integer> noted = new HashMap<>();
 
@@ -204,6 +207,7 @@ public final class SeenFiles {
   private void expect(FileRead file) {
     if (!file.saysMendable()) {
       rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
+      undone.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
     }
     if (file.offset() > 0 || file.saysMendable()) {
       begun.add(file.name());
@@ -211,6 +215,16 @@ public final class SeenFiles {
     if (file.offset() > 0 && !file.saysMendable()) {
       latestUndone.merge(file.name(), ReadSoFar.of(file).version(), Math::max);
     }
+  }
+
+  /** The places that were reached in this very file, before a rollback or a step back. */
+  Stream<ReadSoFar> undone(String file, FileId id) {
+    return undone.getOrDefault(file, List.of()).stream().filter(it -> it.traits().id().equals(id));
+  }
+
+  /** The attempt's own positions now say all that those did. */
+  void forgetUndone() {
+    undone.clear();
   }
 
   /** Whether a later file of that name than this was read, before a rollback or a step back. */

@@ -42,7 +42,7 @@ final class Followers implements AutoCloseable {
   String url;
   Encoding encoding;
   Duration idle;
-  int level = 6;
+  int level = 7;
 
   /** Java gives the time of writing for that of birth where a file system keeps none. */
   String birth = "creationTime";

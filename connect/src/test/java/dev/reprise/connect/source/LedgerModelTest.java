@@ -80,7 +80,7 @@ class LedgerModelTest {
     Path in = Files.createDirectory(root.resolve("in"));
     Files.setLastModifiedTime(in, FileTime.fromMillis(clock));
     keepsTimesOfBirth = !Files.getAttribute(in, "creationTime").equals(FileTime.fromMillis(clock));
-    try (var all = new Followers(in + "?follow=true" + (alwaysNew ? "&repeats=new" : ""))) {
+    try (var all = new Followers(in + "?follow=true" + (alwaysNew ? "&repeats=rotated" : ""))) {
       run = all;
       run.encoding =
           switch (seed % 3) {

@@ -151,15 +151,55 @@ class ReplacedFileTest {
     assertThat(run.start(2).readAll().commit().committed).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"new, 112", "repeat, 12", "rotated, 12"})
+  void aBatchThatGrowsInPlaceAsks(String answer, String read) throws IOException {
+    follow(false, "&repeats=new");
+    put("1\n");
+    run.readAll().commit();
+    overwrite("1\n2\n");
+    readOnce(10);
+    assertThat(run.readAll().commit().problem()).contains("appended to", "repeats=rotated");
+    assertThat(run.start(2).readAll().commit().committed).containsExactly("1");
+    if (answer.equals("rotated")) {
+      run.url = run.url.replace("=new", "=rotated");
+      run.start(1);
+    } else {
+      run.answer("a", answer.equals("new"));
+    }
+    assertThat(String.join("", run.readAll().commit().committed)).isEqualTo(read);
+    assertThat(run.questions()).isEmpty();
+  }
+
+  @Test
+  void anInputThatHadRepeatsNewAtAnEarlierLevelReadsOnUntilItHasRunWithout() throws IOException {
+    in = Files.createDirectory(root.resolve("in"));
+    run = new Followers(in + "?follow=true&repeats=new");
+    run.level = 6;
+    put("1\n");
+    run.start(1).readAll().commit().level = 7;
+    for (String line : new String[] {"2\n", "3\n"}) {
+      Files.writeString(in.resolve("a"), line, APPEND);
+      run.start(2).readAll().commit();
+    }
+    assertThat(run.committed).containsExactly("1", "2", "3");
+
+    run.url = run.url.replace("=new", "=rotated");
+    run.start(1).readAll().commit().url = run.url.replace("=rotated", "=new");
+    Files.writeString(in.resolve("a"), "4\n", APPEND);
+    assertThat(run.start(1).readAll().commit().questions()).containsOnlyKeys("a");
+  }
+
   @Test
   void aFileThatGrowsOrIsTouchedOrMovesWithItsFolderIsTheSame() throws IOException {
-    follow(false, "&repeats=new");
+    follow(false, "&repeats=rotated");
     put("1\n");
     run.readAll().commit();
     Path file = Files.writeString(in.resolve("a"), "2\n", APPEND);
     run.readAll().commit();
     Files.setLastModifiedTime(file, FileTime.fromMillis(clock));
-    run.readAll().commit().close();
+    assertThat(run.readAll().commit().questions()).isEmpty();
+    run.close();
     Path old = Files.move(in, root.resolve("old"));
     Files.createDirectory(in);
     Files.copy(old.resolve("a"), file, COPY_ATTRIBUTES);

@@ -18,7 +18,10 @@ class RotatedLogTest {
   private Followers follow(String lines) throws IOException {
     Files.createDirectory(in.resolve("_old"));
     Files.writeString(in.resolve("app.log"), lines);
-    return new Followers(in + "?follow=true&files=*.log&repeats=new").start(1).readAll().commit();
+    return new Followers(in + "?follow=true&files=*.log&repeats=rotated")
+        .start(1)
+        .readAll()
+        .commit();
   }
 
   private void rotate(String to, String newLines) throws IOException {

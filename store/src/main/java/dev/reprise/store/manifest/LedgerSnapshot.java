@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.StoredObject;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -10,8 +11,14 @@ import java.util.function.UnaryOperator;
  * @param share stands for which names were the task's. A task with another share copies its rows
  * @param runs keyed state with a single key group, newest first
  * @param questions about the files that wait for an answer
+ * @param newMeansBatches false while the input keeps a {@code repeats=new} that it had below
+ *     feature level 7, when that option was also the one for rotated logs
  */
-public record LedgerSnapshot(String share, List<Run> runs, List<Question> questions) {
+public record LedgerSnapshot(
+    String share,
+    List<Run> runs,
+    List<Question> questions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean newMeansBatches) {
   /**
    * Asks whether a file's records are new, or a repeat of ones that were read under its name.
    *
@@ -24,6 +31,9 @@ public record LedgerSnapshot(String share, List<Run> runs, List<Question> questi
   /** The same ledger in copies of its objects. */
   LedgerSnapshot in(UnaryOperator<StoredObject> copy) {
     return new LedgerSnapshot(
-        share, runs.stream().map(run -> run.in(copy.apply(run.object()))).toList(), questions);
+        share,
+        runs.stream().map(run -> run.in(copy.apply(run.object()))).toList(),
+        questions,
+        newMeansBatches);
   }
 }
