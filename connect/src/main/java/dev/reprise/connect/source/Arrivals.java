@@ -47,6 +47,9 @@ final class Arrivals {
   private static final String GROWN =
       "was either appended to, or overwritten with the bytes that were read from it and more";
 
+  /** The other object's name follows. */
+  private static final String COPY = "may be a renamed or repeated copy of ";
+
   /** So much of a question's id stands for the file's arrival, and the rest for its bytes. */
   private static final int ARRIVAL_DIGITS = 16;
 
@@ -72,6 +75,7 @@ final class Arrivals {
   private final Ledger ledger;
   private final FileAnswers answers;
   private final SeenFiles seen;
+  private final EqualObjects equalObjects;
 
   /** The arrivals that were answered to be new. They stay so, however their files have grown. */
   private final Set<String> calledNew;
@@ -101,6 +105,7 @@ final class Arrivals {
     this.ledger = means.ledger();
     this.answers = answers;
     this.seen = means.seen();
+    this.equalObjects = means.listings().equalObjects;
     this.calledNew =
         answers.fresh().stream()
             .map(id -> id.substring(0, Math.min(id.length(), ARRIVAL_DIGITS)))
@@ -111,13 +116,15 @@ final class Arrivals {
   /** Holds back a file of which the last commit had read nothing, until it is judged again. */
   void restore(FollowedFile file) throws IOException {
     Ledger.Use use = ledger.use(file.name);
+    Question asked = committed.get(file.name);
     if (use.departures() == 0
+        && !asksOfCopies()
+        && asked == null
         && ledger.digests(file.name).isEmpty()
         && !mayBeNameless(file.read.traits().modifiedMillis(), use)) {
       return;
     }
     var held = new Waiting();
-    Question asked = committed.get(file.name);
     held.question = asked;
     held.inPlace = asked != null && asked.reason().equals(IN_PLACE);
     held.owesNothing =
@@ -147,15 +154,29 @@ final class Arrivals {
     return file != null && file.owesNothing;
   }
 
+  /** Whether the file asks, or was found to have nothing that must be read. */
+  boolean keepsUnread(String name) {
+    return questionOf(name) != null || owesNothing(name);
+  }
+
   boolean wasJudgedAs(String name, Entry entry) {
     Waiting file = waiting.get(name);
     return file != null && entry.equals(file.listed);
   }
 
-  /** Whether the file asks, or did at the last commit and has not been judged since. */
-  boolean asks(String name) {
+  /** What the file asks, or did at the last commit if it has not been judged since. */
+  @Nullable Question questionOf(String name) {
     Waiting file = waiting.get(name);
-    return file != null && file.question != null;
+    return file == null ? null : file.question;
+  }
+
+  /** On S3 a rename is a copy and a deletion, which may be any time apart. */
+  boolean asksOfCopies() {
+    return source.remote && !answers.alwaysNew();
+  }
+
+  static boolean isAboutACopy(Question question) {
+    return question.reason().startsWith(COPY);
   }
 
   /** Whether it could be a file that release 0.4.0 read under another name, and forgot. */
@@ -187,7 +208,11 @@ final class Arrivals {
   /** Returns what counts as read of the file already, or null if it must wait. */
   @Nullable FileGeneration judge(String name, FolderListing listing) throws IOException {
     Entry entry = Objects.requireNonNull(listing.inputs.get(name));
-    Waiting before = waiting.put(name, new Waiting());
+    Waiting before = waiting.get(name);
+    var unjudged = new Waiting();
+    unjudged.question = before == null ? null : before.question; // In case the file can't be read.
+    unjudged.inPlace = before != null && before.inPlace;
+    waiting.put(name, unjudged);
     FileScan scan = before == null ? null : grownScan(before, entry);
     Ledger.Use use = ledger.use(name);
     Likeness likeness = scan == null ? null : Likeness.of(scan, use.last(), ledger);
@@ -217,6 +242,9 @@ final class Arrivals {
           likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
               ? NEW
               : startOf(scan, entry, likeness, use, file);
+    }
+    if (NEW.equals(start) && asksOfCopies() && !calledNew.contains(arrival(name, use))) {
+      start = startOfCopy(scan, listing, use, before == null ? null : before.question, file);
     }
     if (start == null) {
       waiting.put(name, file);
@@ -285,6 +313,30 @@ final class Arrivals {
       return null;
     }
     return ask(question(scan, likeness, use, file.inPlace ? IN_PLACE : null), likeness, use, file);
+  }
+
+  /**
+   * Where to start an object that is new to its name. Once it has been listed beside an equal one
+   * it asks, whatever becomes of that.
+   */
+  private @Nullable FileGeneration startOfCopy(
+      FileScan scan, FolderListing listing, Ledger.Use use, @Nullable Question asked, Waiting file)
+      throws IOException {
+    Question question = asked;
+    if (question == null || !isAboutACopy(question) || question.shared() > scan.length()) {
+      String original = equalObjects.originalOf(scan.name, listing, source);
+      if (original == null || !scan.hasRecords()) {
+        return NEW;
+      }
+      long length = scan.length();
+      String id = arrival(scan.name, use) + HexFormat.of().toHexDigits(Long.hashCode(length));
+      question = new Question(scan.name, length, length, id, COPY + original);
+    }
+    if (answers.repeats().contains(question.id())) {
+      return scan.asRead(question.shared());
+    }
+    file.question = question;
+    return null;
   }
 
   /** Returns what counts as read if the question has been answered, and otherwise null. */

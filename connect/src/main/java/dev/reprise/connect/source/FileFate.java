@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.LedgerSnapshot.Question;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -62,9 +63,9 @@ final class FileFate {
    * Whether the file is still to be followed under its name.
    *
    * @param seen knows whether an attempt that was rolled back found another file under that name
-   * @param asks whether it waits for an answer
+   * @param asked what it waits to have answered, if anything
    */
-  boolean stays(SeenFiles seen, boolean asks) throws IOException {
+  boolean stays(SeenFiles seen, @Nullable Question asked) throws IOException {
     if (!source.lister.isInput(file.name) || listing.aliases.contains(file.name)) {
       return false;
     }
@@ -111,9 +112,9 @@ final class FileFate {
       if (now == null && !file.read.all()) {
         if (succeeded) {
           source.goOnWithout(file.name, SUCCEEDED_TOO_SOON);
-        } else if (!asks) {
+        } else if (asked == null) {
           source.goOnWithout(file.name, "was deleted before all of it had been read");
-        } else if (!wasCopiedToNewObject()) {
+        } else if (Arrivals.isAboutACopy(asked) || !wasCopiedToNewObject()) {
           source.goOnWithout(
               file.name, "was deleted while it waited for an answer, so it was never read");
         }
@@ -206,7 +207,7 @@ final class FileFate {
   }
 
   /** Thousands of files may have gone and thousands come, so no pair of them costs a read. */
-  static boolean mayStartAlike(FollowedFile file, String other, FolderListing listing)
+  private static boolean mayStartAlike(FollowedFile file, String other, FolderListing listing)
       throws IOException {
     byte[] head = listing.heads.get(other);
     if (head == null) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Trail;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
@@ -154,6 +155,13 @@ final class FileScan {
     }
     prefixes.put(end, prefix);
     return prefix;
+  }
+
+  /** So much of it, as a reader would have left it. Only text has its lines counted. */
+  FileGeneration asRead(long end) throws IOException {
+    Prefix prefix = upTo(end);
+    long fewest = source.hasHeaders() ? 2 : 1;
+    return prefix.read.generation(Math.max(fewest, source.isText() ? prefix.lineFeeds : 0), true);
   }
 
   private int read(long at, ByteBuffer into, int least) throws IOException {

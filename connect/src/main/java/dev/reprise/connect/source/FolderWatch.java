@@ -17,13 +17,13 @@ import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -44,20 +44,14 @@ import org.jspecify.annotations.Nullable;
  * lists the folder afresh before it lets a barrier pass.
  */
 final class FolderWatch {
-  /** How long after its copy is first listed the original of a renamed object may take to go. */
-  private static final Duration RENAMING = Duration.ofSeconds(5);
-
   /** From this feature level, batches and rotated logs each have their own declaration. */
   private static final int LEVEL_WITH_FEEDS = 7;
 
   /** What may be read again for checksums at one listing, in 1,000 reads, or 2 if remote. */
   private static final int RECOVERY_BYTES = 16 << 20;
 
-  /** An input, and the round and the time at which its name came to be this file's. */
-  private record Listed(Entry entry, long since, long sinceNanos) {}
-
-  /** A barrier that has not passed, with the round and the likenesses of its first listing. */
-  private record Due(long round, ToLongFunction<String> alike, OptionalLong waitUntil) {}
+  /** An input, and the round in which its name came to be this file's. */
+  private record Listed(Entry entry, long since) {}
 
   final SeenFiles seen;
   final Arrivals arrivals;
@@ -69,7 +63,6 @@ final class FolderWatch {
   private final RecentlyDeleted deleted;
   private final GrownElsewhere grown;
   private final FormerNames formerNames;
-  private final SlowRenames slowRenames;
   private final Map<String, FollowedFile> open = new TreeMap<>();
   private final List<String> gone = new ArrayList<>();
   private final Queue<FollowedFile> toPatrol = new ConcurrentLinkedQueue<>();
@@ -99,12 +92,13 @@ final class FolderWatch {
   /** Which directory had the folder's name when it last held a file. */
   private @Nullable Directory directory;
 
-  private @Nullable Due due;
   private boolean started;
   private boolean away;
   private boolean admitted = true;
   private long round;
-  private long roundAtBarrier;
+
+  /** The rounds of the last few barriers, oldest first. */
+  private final Deque<Long> barrierRounds = new ArrayDeque<>();
 
   /**
    * @param positions those of all the input's tasks, for the files that were planned, begun or made
@@ -122,7 +116,6 @@ final class FolderWatch {
     this.means = means;
     this.seen = means.seen();
     this.owns = share::has;
-    this.slowRenames = new SlowRenames(source);
     boolean saysNew = means.answers().feed() == Feed.BATCHES;
     this.newMeansBatches =
         means.level() >= LEVEL_WITH_FEEDS
@@ -155,7 +148,10 @@ final class FolderWatch {
       formerNames.restore(file);
       FileTraits traits = ReadSoFar.of(file).traits();
       var entry = new Entry(file.offset(), traits.id(), traits.modifiedMillis());
-      inputs.put(file.name(), new Listed(entry, 0, 0));
+      // An object that was only planned has yet to be compared with the others.
+      if (!arrivals.asksOfCopies() || !traits.equals(FileTraits.NONE) || file.offset() > 0) {
+        inputs.put(file.name(), new Listed(entry, 0));
+      }
       directory =
           traits.directory() == 0
               ? directory
@@ -170,6 +166,11 @@ final class FolderWatch {
 
   boolean repeatsAreNew() {
     return answers.alwaysNew();
+  }
+
+  /** Whether a file that comes with the bytes of one that goes may be that one, renamed. */
+  boolean suspectsCopies() {
+    return !source.remote || answers.feed() == Feed.UNDECLARED || answers.feed() == Feed.EITHER;
   }
 
   boolean isOnlyAppendedTo() {
@@ -241,63 +242,31 @@ final class FolderWatch {
         : source.lister.list(deep, sought);
   }
 
-  /**
-   * Lists the folder for a barrier that is due, and says whether that must wait. An object that is
-   * being renamed has both names, and passes for a copy once that commits.
-   */
-  boolean barrierMustWait() throws IOException {
-    if (due == null) {
-      long cameAt = means.barrierCameAt().getAsLong();
-      judge(listAfter(cameAt - listing.nanos > 0 ? cameAt : listing.nanos, false));
-      due = new Due(round, RenamedFiles.alike(listing, source.remote), renamingsEnd());
-      return due.waitUntil.isPresent();
-    }
-    return due.waitUntil.stream().anyMatch(end -> System.nanoTime() - end < 0);
-  }
-
-  /** Whether a file came while a barrier waits. Nobody has waited for it, so it is read later. */
-  boolean cameAfterBarrier(String name) {
-    return due != null && cameAfter(due.round, name);
-  }
-
-  private boolean cameAfter(long earlierRound, String name) {
-    Listed listed = inputs.get(name);
-    return listed != null && listed.since > earlierRound;
-  }
-
   /** What has happened to the files by now must be known before their positions are committed. */
   void beforeBarrier() throws IOException {
-    var _ = barrierMustWait();
-    Due first = requireNonNull(due);
-    due = null;
-    if (first.waitUntil.isPresent()) {
-      lookNow();
-    }
-    roundAtBarrier = first.round;
+    long cameAt = means.barrierCameAt().getAsLong();
+    judge(listAfter(cameAt - listing.nanos > 0 ? cameAt : listing.nanos, false));
     formerNames.barrier();
-    seen.forgetUndone();
-    ToLongFunction<String> alike = RenamedFiles.alike(listing, source.remote);
+    ToLongFunction<String> alike =
+        suspectsCopies() ? RenamedFiles.alike(listing, source.remote) : _ -> RenamedFiles.ANY_NAME;
     for (FollowedFile file : open.values()) {
-      if (listing.inputs.containsKey(file.name) && !cameAfter(first.round, file.name)) {
-        long beside = alike.applyAsLong(file.name) & first.alike.applyAsLong(file.name);
-        file.read = file.read.with(file.read.traits().withAlike(beside));
+      if (listing.inputs.containsKey(file.name)) {
+        file.read = file.read.with(file.read.traits().withAlike(alike.applyAsLong(file.name)));
       }
     }
   }
 
-  /** When the last new object that may be another's copy will be old enough, if that is to come. */
-  private OptionalLong renamingsEnd() throws IOException {
-    if (!source.remote) {
-      return OptionalLong.empty();
-    }
-    long now = System.nanoTime();
-    ToLongFunction<String> end =
-        name -> requireNonNull(inputs.get(name)).sinceNanos + RENAMING.toNanos();
-    List<String> young =
-        inputs.keySet().stream()
-            .filter(name -> cameAfter(roundAtBarrier, name) && end.applyAsLong(name) - now > 0)
-            .toList();
-    return RenamedFiles.twins(young, listing, open.values(), source.folder).mapToLong(end).max();
+  /**
+   * A copy asks once its own task has listed it beside its original. Until that is sure, the
+   * original's task must catch the rename.
+   */
+  private int barriersToSettle() {
+    return arrivals.asksOfCopies() ? FormerNames.BARRIERS_TO_AGREE : 1;
+  }
+
+  /** An input that came after this round may be the new name of one that goes. */
+  private long settledRound() {
+    return barrierRounds.size() < barriersToSettle() ? 0 : barrierRounds.getFirst();
   }
 
   private void judge(FolderListing made) throws IOException {
@@ -381,7 +350,7 @@ final class FolderWatch {
     Map<String, Listed> before = inputs;
     inputs = new HashMap<>();
     List<String> recent = new ArrayList<>();
-    long listedAt = System.nanoTime();
+    long settled = settledRound();
     listing.inputs.forEach((name, entry) -> {
       Listed was = before.get(name);
       boolean same =
@@ -389,9 +358,9 @@ final class FolderWatch {
               && (was.entry.id().number() == entry.id().number()
                   || !was.entry.id().isKnown()
                   || source.remote);
-      Listed first = same ? requireNonNull(was) : new Listed(entry, round, listedAt);
-      inputs.put(name, new Listed(entry, first.since, first.sinceNanos));
-      if (first.since > roundAtBarrier) {
+      long since = same ? requireNonNull(was).since : round;
+      inputs.put(name, new Listed(entry, since));
+      if (since > settled && suspectsCopies()) {
         recent.add(name);
       }
     });
@@ -404,7 +373,6 @@ final class FolderWatch {
       noteIfMovedWhileEmpty(file, now);
       if (!waitsFor(file.name) && !stays(file, recent)) {
         boolean inPlace = file.showsOverwritingIn(listing) || file.isTouchedBatchIn(listing);
-        slowRenames.left(file, listing);
         retire(file, now);
         if (inPlace) {
           arrivals.cameInPlace(file.name);
@@ -465,9 +433,10 @@ final class FolderWatch {
     if (now == null || !now.equals(file.listed) || rewritten) {
       // Whoever renames an object has both names for a moment.
       long after =
-          source.remote ? Math.min(file.listedInRound, roundAtBarrier) : file.listedInRound;
+          source.remote ? Math.min(file.listedInRound, settledRound()) : file.listedInRound;
       Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
-      if (!new FileFate(file, listing, recent, cameSince).stays(seen, arrivals.asks(file.name))) {
+      if (!new FileFate(file, listing, recent, cameSince)
+          .stays(seen, arrivals.questionOf(file.name))) {
         return false;
       }
       file.listed = now;
@@ -476,9 +445,7 @@ final class FolderWatch {
       Entry batch =
           rewritten && file.holdsBatch()
               ? now.asItWas(was)
-              : arrivals.statusOf(file.name) == null
-                  ? firstFound(file.name, now, was.length())
-                  : now;
+              : arrivals.keepsUnread(file.name) ? now : firstFound(file.name, now, was.length());
       file.read = described(file.read, batch, source.remote ? version : now.id());
     }
     file.listedInRound = round;
@@ -585,7 +552,6 @@ final class FolderWatch {
     grown.look(listing, deleted.files());
     grown.addNotices(listing, notices);
     arrivals.addNotices(notices);
-    slowRenames.addNotices(notices);
     String question = arrivals.firstQuestion();
     notice = question != null ? question : notices.values().stream().findFirst().orElse(null);
     return found;
@@ -678,8 +644,12 @@ final class FolderWatch {
     return new FileRead(name, from.length(), read.cursor().note(), from.lines(), 0);
   }
 
-  /** The deleted files that the next snapshot is to name. */
+  /** Ends an epoch, and returns the deleted files that its snapshot is to name. */
   List<FileRead> save() {
+    barrierRounds.addLast(round);
+    if (barrierRounds.size() > barriersToSettle()) {
+      barrierRounds.removeFirst();
+    }
     return deleted.save();
   }
 

@@ -167,7 +167,7 @@ final class FollowedFile extends FileReader {
     return now != null
         && now.length() >= visibleLength()
         && (now.length() > was.length() || now.modifiedMillis() != was.modifiedMillis())
-        && watch.arrivals.statusOf(name) == null
+        && !watch.arrivals.keepsUnread(name)
         && !watch.isPutBack(name)
         && !source.isAnotherFile(name, was, now, listing.hasMovedSince(was));
   }
@@ -230,7 +230,7 @@ final class FollowedFile extends FileReader {
   @Override
   public Status read(int maxLines, Source.Receiver into) throws IOException {
     long now = System.nanoTime();
-    if (gone || watch.waitsFor(name) || watch.cameAfterBarrier(name)) {
+    if (gone || watch.waitsFor(name)) {
       return absent();
     }
     Status held = watch.arrivals.statusOf(name);

@@ -25,7 +25,7 @@ final class FormerNames {
   private record Former(String name, @Nullable ReadSoFar committed, long barriersBefore) {}
 
   /** Every task lists at each barrier, so after so many all have listed what this one had. */
-  private static final int BARRIERS_TO_AGREE = 3;
+  static final int BARRIERS_TO_AGREE = 3;
 
   private final FolderSource source;
   private final Predicate<String> owns;

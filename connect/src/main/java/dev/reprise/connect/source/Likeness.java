@@ -48,7 +48,7 @@ record Likeness(@Nullable FileGeneration extended, boolean mayBePart) {
         mayBePart = true;
       } else if ((extended == null || extended.length() < old.length())
           && file.upTo(old.length()).read().crc32c() == old.crc32c(file.name)) {
-        extended = standIn(old, file);
+        extended = file.asRead(old.length());
       }
     }
     return new Likeness(extended, mayBePart);
@@ -83,13 +83,5 @@ record Likeness(@Nullable FileGeneration extended, boolean mayBePart) {
     FolderSource source = file.source;
     return !Milestones.differ(
         trail.milestones(), source.folder, file.name, file.length(), source.isText());
-  }
-
-  /** A digest has no cursor, so one is made from the file. Only text has its lines counted. */
-  private static FileGeneration standIn(Digest old, FileScan file) throws IOException {
-    FileScan.Prefix prefix = file.upTo(old.length());
-    long fewest = file.source.hasHeaders() ? 2 : 1;
-    long lines = Math.max(fewest, file.source.isText() ? prefix.lineFeeds() : 0);
-    return prefix.read().generation(lines, true);
   }
 }

@@ -2,21 +2,14 @@ package dev.reprise.connect.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.connect.ledger.FileEnd;
 import dev.reprise.connect.source.FolderListing.Entry;
-import dev.reprise.store.Parallel;
-import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.TaskSnapshot;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Two that are equal, and of which neither was listed beside the other, are one.
  */
 public final class RenamedFiles {
-  private record Read(int task, String name, FileTraits traits) {}
+  /** Is noted by a file that no other is to be taken for. */
+  static final long ANY_NAME = -1;
 
-  /** An object of this length may have been uploaded in parts, so its copy has another ETag. */
-  private static final long IN_PARTS_BYTES = 5 << 20;
+  private record Read(int task, String name, FileTraits traits) {}
 
   private final Set<String> inputs;
 
@@ -105,49 +98,6 @@ public final class RenamedFiles {
 
   private static long bit(String name) {
     return 1L << name.hashCode();
-  }
-
-  /**
-   * Those of a listing's young objects that may have another's bytes. A bucket that encrypts gives
-   * a copy another ETag, so objects of one length are also compared by how they end.
-   *
-   * @param own a task's files. One of the tasks has each original
-   */
-  static Stream<String> twins(
-      List<String> young, FolderListing listing, Collection<FollowedFile> own, Store folder)
-      throws IOException {
-    Function<Entry, Object> key =
-        it -> it.length() < IN_PARTS_BYTES && it.version().isKnown() ? it.version() : it.length();
-    Predicate<Entry> sameKey = shares(listing.inputs.values(), key);
-    Predicate<Entry> sameLength = shares(listing.inputs.values(), Entry::length);
-    Function<String, Entry> entry = name -> requireNonNull(listing.inputs.get(name));
-    List<String> alike =
-        young.stream()
-            .filter(name -> entry.apply(name).length() > 0 && sameLength.test(entry.apply(name)))
-            .toList();
-    Map<String, FileEnd> ends = new HashMap<>();
-    own.forEach(file -> ends.put(file.name, file.read.traits().end()));
-    List<String> unread =
-        alike.stream()
-            .filter(it -> !ends.containsKey(it) && !sameKey.test(entry.apply(it)))
-            .toList();
-    var read =
-        Parallel.map(
-                Thread::startVirtualThread,
-                unread,
-                name -> FileEnd.of(folder, name, entry.apply(name).length()))
-            .iterator();
-    unread.forEach(name -> ends.put(name, read.next()));
-    Predicate<FileEnd> sameEnd = shares(ends.values(), it -> it).and(FileEnd::isKnown);
-    return alike.stream()
-        .filter(it -> sameKey.test(entry.apply(it)) || sameEnd.test(requireNonNull(ends.get(it))));
-  }
-
-  /** Says of each of these whether another has its key. */
-  private static <T> Predicate<T> shares(Collection<T> all, Function<T, Object> key) {
-    Map<Object, Long> counts =
-        all.stream().collect(Collectors.groupingBy(key, Collectors.counting()));
-    return it -> counts.getOrDefault(key.apply(it), 0L) > 1;
   }
 
   /** Gives what each input of a listing is to note. */

@@ -222,11 +222,6 @@ public final class SeenFiles {
     return undone.getOrDefault(file, List.of()).stream().filter(it -> it.traits().id().equals(id));
   }
 
-  /** The attempt's own positions now say all that those did. */
-  void forgetUndone() {
-    undone.clear();
-  }
-
   /** Whether a later file of that name than this was read, before a rollback or a step back. */
   boolean readSuccessorOf(String file, ReadSoFar read) {
     return latestUndone.getOrDefault(file, 0L) > read.version();
@@ -323,6 +318,7 @@ public final class SeenFiles {
   public void endEpoch() {
     write();
     noted.clear();
+    undone.clear();
   }
 
   /** Returns once all is durable, so that a failure over a file does not outrun its note. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets the tasks that follow one bucket on one node share its listings. Thread-safe. */
 public final class SharedListing {
+  final EqualObjects equalObjects = new EqualObjects();
   private final ReentrantLock listing = new ReentrantLock();
   private final long bornNanos = System.nanoTime();
   private volatile @Nullable FolderListing newest;

@@ -274,9 +274,7 @@ public final class SourceIntake {
 
   /** Ask this of a barrier that is due, until it says no. The task may read on meanwhile. */
   public boolean barrierMustWait() throws IOException {
-    return watch != null
-        ? watch.barrierMustWait()
-        : lanes.values().stream().anyMatch(lane -> lane.reader.isWithinTransaction());
+    return lanes.values().stream().anyMatch(lane -> lane.reader.isWithinTransaction());
   }
 
   /** Throws if a commit of the present positions could double or lose a followed file's records. */

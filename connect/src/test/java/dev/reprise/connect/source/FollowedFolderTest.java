@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.reprise.api.connect.Source;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.ledger.Share;
@@ -19,10 +18,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -566,86 +563,56 @@ class FollowedFolderTest {
     assertThat(run.start(2).readAll().commit().committed).containsOnlyOnce("0", "1");
   }
 
-  /** The copy is there as the barrier comes, and the original goes a moment later. */
   @ParameterizedTest
-  @CsvSource({"1,true", "2,true", "1,false", "2,false"})
-  void anObjectWhoseRenamingABarrierMeetsIsReadOnce(int parallelism, boolean copyIsRead)
-      throws Exception {
-    put("a", "0\n");
-    run.start(parallelism).readAll().commit();
+  @CsvSource({"1,true,0", "2,true,5", "1,false,5", "2,false,0"})
+  void aCopyAsksHoweverLongItsOriginalStays(int parallelism, boolean encrypts, int epochs)
+      throws IOException {
+    bucket.encrypts = encrypts;
     put("b", "0\n");
-    if (copyIsRead) {
-      Followers.Task task = run.tasks.get("b".hashCode() % parallelism);
-      for (int before = task.partitions().size(); task.partitions().size() == before; ) {
-        Thread.sleep(5);
-        task.intake.discover();
-      }
-      task.read(Collections.max(task.partitions()), 10);
-    }
-    run.whileABarrierWaits = () -> bucket.delete("a");
-    assertThatThrownBy(run::commit).hasMessageContaining("renamed b");
-    assertThatThrownBy(run.start(parallelism)::readAll).hasMessageContaining("renamed b");
-
+    run.start(parallelism).readAll().commit();
     put("a", "0\n");
+    assertThat(run.readAll().commit().problem()).contains("a in", "copy of b", "repeats=new");
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      run.readAll().commit();
+    }
     bucket.delete("b");
-    assertThat(run.start(parallelism).readAll().commit().committed).containsExactly("0");
-  }
-
-  @Test
-  void aRenamingThatBeginsWhileABarrierWaitsForACopyIsNoticedAfterIt() throws IOException {
-    put("a", "0\n");
-    put("c", "1\n");
-    run.start(1).readAll().commit();
-    put("copy of c", "1\n");
-    run.whileABarrierWaits = () -> put("b", "0\n");
-    assertThat(run.commit().committed).containsExactly("0", "1");
-    bucket.delete("a");
-    assertThatThrownBy(run::readAll).hasMessageContaining("renamed b");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aRenamingIsWaitedForThoughTheCopyHasAnotherETag(int parallelism) throws IOException {
-    bucket.encrypts = true;
-    put("a", "0\n");
-    run.start(parallelism).readAll().commit();
-    put("b", "0\n");
-    run.whileABarrierWaits = () -> bucket.delete("a");
-    assertThatThrownBy(run::commit).hasMessageContaining("renamed b");
-  }
-
-  @Test
-  void anObjectThatComesWhileABarrierWaitsHoldsTheWatermarkAndIsReadAfterIt() throws Exception {
-    put("a", "0\n");
-    Followers.Task task = run.start(1).readAll().commit().tasks.getFirst();
-    put("copy", "0\n");
-    assertThat(task.intake.barrierMustWait()).isTrue();
-    put("new", "1\n");
-    while (task.partitions().size() < 3 && task.intake.barrierMustWait()) {
-      Thread.sleep(5);
-      task.intake.discover();
+    if (epochs == 0) {
+      assertThatThrownBy(run::commit).hasMessageContaining("renamed a");
+      run.start(3);
     }
-    assertThat(task.partitions()).hasSize(3);
-    assertThat(task.read(2, 10)).isEqualTo(Source.Status.WAITING);
-    assertThat(run.commit().committed).containsExactly("0");
-    assertThat(run.readAll().commit().committed).containsExactly("0", "0", "1");
+    assertThat(run.readAll().commit().start(2).readAll().commit().questions())
+        .containsOnlyKeys("a");
+    assertThat(run.answer("a", false).readAll().commit().committed).containsExactly("0");
+
+    put("c", "0\n");
+    bucket.delete("a");
+    assertThatThrownBy(run::readAll).hasMessageContaining("renamed c");
   }
 
   @Test
-  void aBarrierWaitsOnlyForANewCopy() throws IOException {
-    var waits = new AtomicInteger();
-    run.whileABarrierWaits = waits::incrementAndGet;
+  void aRenameThatOnlyTheOriginalsTaskSawBeginStopsTheInput() throws IOException {
     put("a", "0\n");
-    put("b", "1\n");
-    put("empty", "");
-    put("empty too", "");
-    run.start(1).readAll().commit();
-    assertThat(waits).hasValue(0);
-    put("c", "0\n");
-    run.readAll().commit().commit().start(1).commit();
-    assertThat(waits).hasValue(1);
+    run.start(2).readAll().commit().commit().commit();
+    run.tasks.get("b".hashCode() % 2).barrier();
+    put("b", "0\n");
+    run.commit();
+    run.tasks.get("a".hashCode() % 2).barrier();
     bucket.delete("a");
-    assertThat(run.commit().committed).containsExactly("0", "1", "0");
+    assertThatThrownBy(() -> run.readAll().commit()).hasMessageContaining("renamed b");
+    assertThatThrownBy(run.start(1)::readAll).hasMessageContaining("renamed b");
+  }
+
+  @Test
+  void objectsAskOnlyIfTheyHaveAnothersRecords() throws IOException {
+    run.encoding = new Encoding.Csv(',', "n");
+    String end = "7\n".repeat(3_000);
+    for (String name : List.of("1", "2")) {
+      put("empty " + name, "");
+      put("header " + name, "n\n");
+      put("rows " + name, "n\n" + name + "\n" + end);
+    }
+    assertThat(run.start(2).readAll().commit().committed).containsOnlyOnce("1", "2");
+    assertThat(run.questions()).isEmpty();
   }
 
   /** It keeps its time if its bucket has versions, and its deletion is undone. */
@@ -701,7 +668,8 @@ class FollowedFolderTest {
   }
 
   @Test
-  void equalObjectsAreBothRead() throws IOException {
+  void equalObjectsAreBothReadIfRepeatsAreNew() throws IOException {
+    run.url += "&repeats=new";
     put("a", "0\n");
     run.start(2).readAll().tasks.get("a".hashCode() % 2).barrier();
     put("b", "0\n");

@@ -54,9 +54,6 @@ final class Followers implements AutoCloseable {
     void take() throws IOException;
   }
 
-  /** Stands for the time that passes. */
-  Step whileABarrierWaits = () -> {};
-
   final Store store = new MemoryStore();
   private final AtomicInteger runs = new AtomicInteger();
   private StateEngine engine;
@@ -288,9 +285,6 @@ final class Followers implements AutoCloseable {
 
     void look() throws IOException {
       hasLooked = true;
-      if (intake.barrierMustWait()) {
-        whileABarrierWaits.take();
-      }
       intake.beforeBarrier();
       seen.await();
     }

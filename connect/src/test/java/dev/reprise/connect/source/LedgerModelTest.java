@@ -45,6 +45,9 @@ class LedgerModelTest {
     /** How many of its records were called a repeat, while more of the original could come. */
     int dismissed;
 
+    /** How many of its records another object had too when it came, or 0. */
+    int copied;
+
     boolean asks() {
       return read < 0 && records.size() > dismissed;
     }
@@ -192,7 +195,10 @@ class LedgerModelTest {
     List<List<String>> earlier = generationsOf(name);
     List<String> extended = longestExtended(name, file);
     if (alwaysNew || (extended.isEmpty() && !isPart(name, file))) {
-      file.read = 0;
+      if (file.copied == 0 && bucket != null && !alwaysNew && equalsAnother(file)) {
+        file.copied = file.records.size();
+      }
+      file.read = file.copied == 0 ? 0 : -1;
     } else if (!isPart(name, file)
         && extended.equals(earlier.getLast())
         && extended.size() < file.records.size()) {
@@ -200,6 +206,10 @@ class LedgerModelTest {
     } else if (!isPart(name, file) && extended.size() == file.dismissed) {
       resume(name, file);
     }
+  }
+
+  private boolean equalsAnother(Present file) {
+    return folder.values().stream().filter(it -> it.records.equals(file.records)).count() > 1;
   }
 
   private void resume(String name, Present file) {
@@ -262,6 +272,8 @@ class LedgerModelTest {
     run.answer(name, isNew);
     if (isNew) {
       file.read = 0;
+    } else if (file.copied > 0) {
+      file.read = file.copied;
     } else if (isPart(name, file)) {
       file.dismissed = file.records.size();
     } else {

@@ -359,24 +359,4 @@ class ReplacedFileTest {
       }
     }
   }
-
-  @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void aCopyIsNamedOnceItsOriginalGoesHoweverLateThatIs(boolean encrypts, boolean restarts)
-      throws IOException {
-    bucket.encrypts = encrypts;
-    follow(true, "");
-    put("1\n");
-    run.readAll().commit();
-    for (String name : new String[] {"another", "copy"}) {
-      bucket.times.put(name, clock++);
-      bucket.put(name, name.equals("copy") ? "1\n" : "2\n");
-    }
-    assertThat(run.readAll().commit().readAll().commit().committed).hasSize(3);
-    assertThat(run.problem()).isEmpty();
-    bucket.delete("a");
-    assertThat((restarts ? run.start(2) : run).readAll().commit().problem())
-        .startsWith("copy in ")
-        .contains("read twice");
-  }
 }

@@ -1,0 +1,347 @@
+package dev.reprise.connect.source;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Feeds write among the steps of tasks that are restarted and rescaled, and an operator who knows
+ * what they did answers each question. Every record must be committed once, and a feed that keeps
+ * to its declaration must never ask or stop. Unlike {@link LedgerModelTest}, it lets files change
+ * while they are half read, or between two tasks' barriers.
+ */
+@Tag("slow")
+class FeedModelTest {
+  private static final int STEPS = 400;
+
+  @TempDir Path in;
+  private final List<String> written = new ArrayList<>();
+  private final List<String> story = new ArrayList<>();
+  private Random random;
+  private Followers run;
+  private long clock = 1_000_000;
+  private int unique;
+  private int step;
+
+  /** All that happened before this step is older than the last commit. */
+  private int committedTo;
+
+  /** When the first task had the barrier that is under way, or -1. */
+  private int barrierAt = -1;
+
+  private interface Feed {
+    void change() throws IOException;
+
+    /** Whether a file that asks has new records. */
+    default boolean isNew(String file) {
+      throw new AssertionError(file + " asks");
+    }
+
+    /** Does what a stop's message asks. */
+    default void obey(IOException stop) throws IOException {
+      throw stop;
+    }
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void batchesOfOneName(int seed) throws IOException {
+    check(seed, "&repeats=new", new Batches(seed % 3 > 0));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void objectsThatAreRenamedOrEqual(int seed) throws IOException {
+    var feed = new Bucket(seed % 4 > 1, seed % 4 == 1);
+    feed.bucket.encrypts = seed % 8 > 3;
+    check(seed, feed.declared ? "&repeats=new" : "", feed);
+  }
+
+  /** Delivers each batch by a rename or, if it is careless, in any way that keeps the old bytes. */
+  private final class Batches implements Feed {
+    private final boolean careless;
+    private final Map<String, List<String>> files = new HashMap<>();
+
+    /** For each file that was written in place and has yet to ask, whether that was a batch. */
+    private final Map<String, Boolean> inDoubt = new HashMap<>();
+
+    Batches(boolean careless) {
+      this.careless = careless;
+    }
+
+    @Override
+    public void change() throws IOException {
+      String name = oneOf(List.of("a", "b", "c"));
+      List<String> old = files.getOrDefault(name, List.of());
+      List<String> more = lines(random.nextInt(3) + (old.isEmpty() ? 1 : 0));
+      List<String> longer = Stream.concat(old.stream(), more.stream()).toList();
+      if (inDoubt.containsKey(name)) {
+        return;
+      } else if (careless && !old.isEmpty() && random.nextBoolean()) {
+        boolean isBatch = random.nextBoolean();
+        story.add((isBatch ? "overwrote " : "appended to ") + name + ": " + longer);
+        write(in.resolve(name), more);
+        written.addAll(isBatch ? longer : more);
+        files.put(name, longer);
+        inDoubt.put(name, isBatch);
+      } else if (areCommitted(old)) {
+        List<String> batch = random.nextInt(3) == 0 ? lines(3) : longer;
+        story.add("delivered " + name + ": " + batch);
+        Path part = write(Files.createFile(in.resolve(".part")), batch);
+        FileClock.deleteIfExists(in.resolve(name));
+        Files.move(part, in.resolve(name), ATOMIC_MOVE);
+        written.addAll(batch);
+        files.put(name, batch);
+        show(name);
+      }
+    }
+
+    @Override
+    public boolean isNew(String file) {
+      assertThat(inDoubt).containsKey(file);
+      boolean isBatch = inDoubt.get(file);
+      answered.add(() -> inDoubt.remove(file));
+      return isBatch;
+    }
+  }
+
+  /** Puts objects, and renames them by a copy and a deletion that may be far apart. */
+  private final class Bucket implements Feed {
+    private static final Pattern RENAMED = Pattern.compile("(\\S+) in .* renamed (\\S+), .*");
+
+    final TestBucket bucket = new TestBucket();
+    final boolean declared;
+    private final boolean renames;
+    private final Map<String, List<String>> objects = new TreeMap<>();
+    private final Map<String, Integer> putAt = new HashMap<>();
+
+    /** The original of each copy. */
+    private final Map<String, String> copies = new HashMap<>();
+
+    private final Set<String> givenUp = new HashSet<>();
+
+    Bucket(boolean renames, boolean declared) {
+      this.renames = renames;
+      this.declared = declared;
+    }
+
+    @Override
+    public void change() throws IOException {
+      String fresh = random.nextInt(1_000) + "-" + unique++;
+      String old = objects.isEmpty() ? null : oneOf(List.copyOf(objects.keySet()));
+      int deed = random.nextInt(8);
+      if (old == null || deed == 0) {
+        written.addAll(put(fresh, lines(2)));
+      } else if (deed == 1 && declared) {
+        written.addAll(put(fresh, objects.get(old)));
+      } else if (deed < 3 && renames && isSettled(old)) {
+        put(fresh, objects.get(old));
+        copies.put(fresh, old);
+      } else if (mayGo(old)) {
+        delete(old);
+      }
+    }
+
+    private boolean mayGo(String name) {
+      return !copies.containsKey(name) && areCommitted(objects.get(name));
+    }
+
+    private boolean isSettled(String name) {
+      return putAt.get(name) < committedTo && mayGo(name) && !copies.containsValue(name);
+    }
+
+    private List<String> put(String name, List<String> lines) throws IOException {
+      story.add("put " + name + ": " + lines);
+      bucket.times.put(name, clock += random.nextInt(2));
+      bucket.put(name, String.join("\n", lines) + "\n");
+      objects.put(name, lines);
+      putAt.put(name, step);
+      return lines;
+    }
+
+    private void delete(String name) throws IOException {
+      story.add("deleted " + name);
+      bucket.delete(name);
+      objects.remove(name);
+    }
+
+    @Override
+    public boolean isNew(String file) {
+      assertThat(copies).containsKey(file);
+      answered.add(() -> copies.remove(file));
+      return false;
+    }
+
+    /** If the stop outlasts a restart, the operator renames the object back. */
+    @Override
+    public void obey(IOException stop) throws IOException {
+      if (!renames || !stop.getMessage().contains("renamed")) {
+        throw stop;
+      }
+      try {
+        restart();
+        run.readAll();
+      } catch (IOException again) {
+        Matcher names = RENAMED.matcher(again.getMessage());
+        if (!names.matches()) {
+          throw again;
+        }
+        String original = names.group(1);
+        String copy = names.group(2);
+        assertThat(copies.remove(copy)).isNotNull();
+        long time = bucket.times.get(original);
+        put(original, objects.get(copy));
+        bucket.times.put(original, time);
+        delete(copy);
+        givenUp.add(copy);
+        run.url = run.url.replaceFirst("&lost=[^&]*", "") + "&lost=" + String.join(",", givenUp);
+      }
+    }
+  }
+
+  /** What to do once the answers that were given have been committed. */
+  private final List<Runnable> answered = new ArrayList<>();
+
+  private void check(int seed, String options, Feed feed) throws IOException {
+    random = Random.from(new SplittableRandom(seed));
+    try (var all = new Followers(in + "?follow=true" + options)) {
+      run = all;
+      run.objects = feed instanceof Bucket objects ? objects.bucket::open : null;
+      restart();
+      for (step = 1; step <= STEPS; step++) {
+        if (random.nextInt(4) == 0) {
+          feed.change();
+        } else {
+          attempt(feed, () -> stepTasks(feed));
+        }
+      }
+      for (int round = 0; round < 8; round++) {
+        attempt(
+            feed,
+            () -> {
+              run.readAll();
+              commit(feed);
+            });
+      }
+      assertThat(run.readAll().commit().problem()).isEmpty();
+      assertThat(run.committed).containsExactlyInAnyOrderElementsOf(written);
+    } catch (AssertionError | IOException e) {
+      throw new AssertionError(String.join("\n", story), e);
+    }
+  }
+
+  private void attempt(Feed feed, Followers.Step steps) throws IOException {
+    try {
+      steps.take();
+    } catch (IOException stop) {
+      story.add("stopped: " + stop.getMessage());
+      feed.obey(stop);
+      restart();
+    }
+  }
+
+  private void restart() throws IOException {
+    barrierAt = -1;
+    run.start(1 + random.nextInt(3));
+    story.add("started " + run.tasks.size());
+  }
+
+  private void stepTasks(Feed feed) throws IOException {
+    int index = random.nextInt(run.tasks.size());
+    Followers.Task task = run.tasks.get(index);
+    int deed = random.nextInt(20);
+    if (deed == 0) {
+      restart();
+    } else if (deed < 3) {
+      commit(feed);
+    } else if (deed < 6) {
+      barrierAt = barrierAt < 0 ? step : barrierAt;
+      story.add("barrier at " + index);
+      task.barrier();
+    } else {
+      if (deed < 9 || !task.hasLooked) {
+        story.add("look by " + index);
+        task.look();
+      }
+      for (int partition : task.partitions()) {
+        if (random.nextBoolean()) {
+          story.add("read " + partition + " by " + index);
+          task.read(partition, 1 + random.nextInt(4));
+        }
+      }
+    }
+  }
+
+  private void commit(Feed feed) throws IOException {
+    story.add("commit");
+    run.commit();
+    committedTo = barrierAt < 0 ? step : barrierAt;
+    barrierAt = -1;
+    if (run.questions().isEmpty()) {
+      answered.forEach(Runnable::run);
+      answered.clear();
+    }
+    for (String file : run.questions().keySet()) {
+      if (step > STEPS || random.nextBoolean()) {
+        story.add("answered for " + run.questions().get(file));
+        run.answer(file, feed.isNew(file));
+      }
+    }
+  }
+
+  /** Has the tasks list the folder, since nothing is promised of a file that none has seen. */
+  private void show(String name) throws IOException {
+    story.add("showed " + name);
+    for (Followers.Task task : run.tasks) {
+      task.look();
+    }
+  }
+
+  private boolean areCommitted(List<String> lines) {
+    return lines.stream().allMatch(it -> count(it, run.committed) == count(it, written));
+  }
+
+  private static long count(String line, List<String> lines) {
+    return lines.stream().filter(line::equals).count();
+  }
+
+  private List<String> lines(int count) {
+    return Stream.generate(() -> "" + (10_000 + unique++)).limit(count).toList();
+  }
+
+  /** An overwrite that keeps the old bytes leaves just what an append does. */
+  private Path write(Path file, List<String> lines) throws IOException {
+    return Files.setLastModifiedTime(
+        Files.write(file, lines, APPEND), FileTime.fromMillis(clock++));
+  }
+
+  private <T> T oneOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
