@@ -168,6 +168,16 @@ public final class Ledger implements AutoCloseable {
     put(key('n', "", name), new Use(was.departures + 1, read == null ? was.last : read, null));
   }
 
+  /** Records more of a file that has left. It {@code isLast} if none of its name has gone since. */
+  public void readFurther(String name, FileGeneration read, boolean isLast) throws IOException {
+    if (isLast) {
+      Use was = use(name);
+      put(key('n', "", name), new Use(was.departures, read, was.dismissed));
+    } else if (read.gaveRecords()) {
+      addEarlier(name, read);
+    }
+  }
+
   /** Records that the last generation is being read on, so that it will leave again. */
   public void resumed(String name) throws IOException {
     put(key('n', "", name), new Use(use(name).departures, null, null));

@@ -38,7 +38,9 @@ public final class Share {
     return planned.get(name);
   }
 
-  public boolean has(String name) {
+  /** A rotated log stays with the task of the name that it had. */
+  public boolean has(String partition) {
+    String name = RotatedName.logOf(partition);
     return hasKey(planned.getOrDefault(name, name.hashCode()));
   }
 

@@ -175,6 +175,10 @@ final class Arrivals {
     return source.remote && !answers.alwaysNew();
   }
 
+  boolean areLogs() {
+    return answers.feed() == Feed.LOGS || answers.feed() == Feed.EITHER;
+  }
+
   static boolean isAboutACopy(Question question) {
     return question.reason().startsWith(COPY);
   }
@@ -193,11 +197,8 @@ final class Arrivals {
   void left(String name, ReadSoFar read, long lines) throws IOException {
     waiting.remove(name);
     readOnAt.remove(name);
-    ledger.left(name, read.offset() == 0 ? null : read.generation(lines, gaveRecords(lines)));
-  }
-
-  private boolean gaveRecords(long lines) {
-    return lines > (source.hasHeaders() ? 1 : 0);
+    ledger.left(
+        name, read.offset() == 0 ? null : read.generation(lines, source.gaveRecords(lines)));
   }
 
   /** Says that the file which has just left may only have been touched. */
@@ -256,18 +257,28 @@ final class Arrivals {
       if (start.equals(use.last())) {
         ledger.resumed(name);
       } else {
-        return numbered(name, ReadSoFar.of(start)).generation(start.lines(), start.gaveRecords());
+        return numbered(name, entry.id(), ReadSoFar.of(start))
+            .generation(start.lines(), start.gaveRecords());
       }
     }
     return start;
   }
 
   /** Counts in a new file's cursor the earlier files of its name that gave records. */
-  ReadSoFar numbered(String name, ReadSoFar start) throws IOException {
+  ReadSoFar numbered(String name, FileId id, ReadSoFar start) throws IOException {
     FileGeneration last = ledger.use(name).last();
-    return last == null
+    // An attempt that was undone may have counted logs that have been rotated since.
+    long counted =
+        areLogs() && id.isKnown()
+            ? seen.undone(name, id).mapToLong(ReadSoFar::version).max().orElse(0)
+            : 0;
+    return last == null && counted == 0
         ? start
-        : start.with(ReadSoFar.of(last).version() + (last.gaveRecords() ? 1 : 0), false);
+        : start.with(
+            Math.max(
+                counted,
+                last == null ? 0 : ReadSoFar.of(last).version() + (last.gaveRecords() ? 1 : 0)),
+            false);
   }
 
   /** A slow copy is read once, and not again at each listing. */
@@ -367,7 +378,8 @@ final class Arrivals {
     if (own == null || own.offset() == 0 || !own.name().equals(scan.name)) {
       return null;
     }
-    FileGeneration read = ReadSoFar.of(own).generation(own.lines(), gaveRecords(own.lines()));
+    FileGeneration read =
+        ReadSoFar.of(own).generation(own.lines(), source.gaveRecords(own.lines()));
     return isSameFile(read, scan, entry) ? read : null;
   }
 

@@ -151,11 +151,13 @@ final class FileFate {
             .anyMatch(it -> requireNonNull(listing.entry(it)).version().equals(file.id()));
   }
 
-  /** The listing may be older than the last read. If the file has gone since, the next will say. */
+  /** The listing may be older than the last read. If the file has left since, the next will say. */
   private boolean isIntact(Entry now) throws IOException {
     try {
       if (!source.remote || now.length() < file.read.offset()) {
-        return file.read.endsIn(source.folder, file.name);
+        return file.read.endsIn(source.folder, file.name)
+            || (!source.remote
+                && source.lister.entryNow(file.name).id().number() != now.id().number());
       }
       // Fixed-width rows make batches of one length, which may well end alike too.
       return !isRewritten(now)

@@ -15,7 +15,8 @@ import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads whole records from one file of a folder. */
-abstract sealed class FileReader implements Source.Reader permits BoundedFile, FollowedFile {
+abstract sealed class FileReader implements Source.Reader
+    permits BoundedFile, FollowedFile, RotatedFile.At {
   /** Small enough to stay in cache, and to keep a task's partitions close in event time. */
   private static final int READ_BYTES = 64 << 10;
 

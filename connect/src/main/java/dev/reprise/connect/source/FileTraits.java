@@ -103,6 +103,16 @@ record FileTraits(
         id, modifiedMillis, directory, volume, length, alike, end, other.starts, other.trail);
   }
 
+  FileTraits with(long newLength, long newModifiedMillis) {
+    return new FileTraits(
+        id, newModifiedMillis, directory, volume, newLength, alike, end, starts, trail);
+  }
+
+  /** Without the checksums that reading gives. */
+  FileTraits unread() {
+    return withChecksumsOf(NONE);
+  }
+
   FileTraits with(FileEnd newEnd) {
     return new FileTraits(
         id, modifiedMillis, directory, volume, length, alike, newEnd, starts, trail);

@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -92,20 +94,31 @@ final class FolderListing {
 
   @Nullable Entry entry(String name) {
     Entry input = inputs.get(name);
-    return input != null ? input : others.get(name);
+    return input != null ? input : others.getOrDefault(name, passedOver.get(name));
   }
 
   /** The names, of inputs or not, that have this id's inode. */
   List<String> withInodeOf(FileId id) {
     if (byInode == null) {
       Map<Long, List<String>> names = new HashMap<>();
-      for (var files : List.of(inputs, others)) {
-        files.forEach((name, entry) ->
-            names.computeIfAbsent(entry.id.number(), _ -> new ArrayList<>(1)).add(name));
+      for (var files : List.of(inputs, others, passedOver)) {
+        files.forEach((name, entry) -> {
+          List<String> known = names.computeIfAbsent(entry.id.number(), _ -> new ArrayList<>(1));
+          if (!known.contains(name)) {
+            known.add(name);
+          }
+        });
       }
       byInode = names;
     }
     return id.isKnown() ? byInode.getOrDefault(id.number(), List.of()) : List.of();
+  }
+
+  /** The names that this very file has. Inputs come first. */
+  List<String> withId(FileId id) {
+    return withInodeOf(id).stream()
+        .filter(name -> requireNonNull(entry(name)).id().equals(id))
+        .toList();
   }
 
   /** Whether the name, or a folder above it, could not be looked at. */

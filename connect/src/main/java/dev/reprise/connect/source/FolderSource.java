@@ -415,8 +415,12 @@ public final class FolderSource implements Source {
         : FileId.ofObject(folder.version(name), listed.length());
   }
 
-  boolean hasHeaders() {
+  /** Whether so many lines are more than a header, which any number of files may share. */
+  boolean gaveRecords(long lines) {
+    return lines > (hasHeaders() ? 1 : 0);
+  }
 
+  boolean hasHeaders() {
     return encoding instanceof Encoding.Csv csv && csv.header() != null;
   }
 

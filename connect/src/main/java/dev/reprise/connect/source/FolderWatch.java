@@ -2,10 +2,12 @@ package dev.reprise.connect.source;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.connect.ledger.FileEnd;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.connect.ledger.Share;
 import dev.reprise.connect.ledger.Trail;
 import dev.reprise.connect.source.FileAnswers.Feed;
@@ -61,6 +63,7 @@ final class FolderWatch {
   private final boolean newMeansBatches;
   private final FileAnswers answers;
   private final RecentlyDeleted deleted;
+  private final RotatedLogs rotated;
   private final GrownElsewhere grown;
   private final FormerNames formerNames;
   private final Map<String, FollowedFile> open = new TreeMap<>();
@@ -131,9 +134,11 @@ final class FolderWatch {
     this.deleted =
         new RecentlyDeleted(
             owns, restored.stream().flatMap(task -> task.deleted().stream()).toList());
-    this.grown = new GrownElsewhere(source, ledger);
     var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
     this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil());
+    boolean areLogs = arrivals.areLogs() && means.level() >= LEVEL_WITH_FEEDS;
+    this.rotated = new RotatedLogs(source, means, deleted, areLogs, gone::add);
+    this.grown = new GrownElsewhere(source, ledger, rotated);
     this.formerNames = new FormerNames(source, owns, ledger, this::readOf);
     for (TaskSnapshot task : restored) {
       for (FileRead file : ReadInFolder.deleted(task).toList()) {
@@ -146,6 +151,9 @@ final class FolderWatch {
     }
     for (FileRead file : positions) {
       formerNames.restore(file);
+      if (RotatedName.is(file.name())) {
+        continue;
+      }
       FileTraits traits = ReadSoFar.of(file).traits();
       var entry = new Entry(file.offset(), traits.id(), traits.modifiedMillis());
       // An object that was only planned has yet to be compared with the others.
@@ -201,7 +209,10 @@ final class FolderWatch {
     return away || (!listing.unusable.isEmpty() && listing.hides(name));
   }
 
-  FollowedFile open(String name, Cursor from) throws IOException {
+  Source.Reader open(String name, Cursor from) throws IOException {
+    if (RotatedName.is(name)) {
+      return rotated.open(name, from);
+    }
     var file = new FollowedFile(source, this, name, from);
     file.listedInRound = round;
     open.put(name, file);
@@ -245,7 +256,8 @@ final class FolderWatch {
   /** What has happened to the files by now must be known before their positions are committed. */
   void beforeBarrier() throws IOException {
     long cameAt = means.barrierCameAt().getAsLong();
-    judge(listAfter(cameAt - listing.nanos > 0 ? cameAt : listing.nanos, false));
+    // Logs may have been rotated to a hidden folder.
+    judge(listAfter(cameAt - listing.nanos > 0 ? cameAt : listing.nanos, isOnlyAppendedTo()));
     formerNames.barrier();
     ToLongFunction<String> alike =
         suspectsCopies() ? RenamedFiles.alike(listing, source.remote) : _ -> RenamedFiles.ANY_NAME;
@@ -302,7 +314,8 @@ final class FolderWatch {
   }
 
   private boolean seeksAnyAtFirst() {
-    return seen.expectsAny(owns) || deleted.files().anyMatch(it -> open.containsKey(it.name()));
+    return seen.expectsAny(owns)
+        || deleted.files().anyMatch(it -> open.containsKey(RotatedName.logOf(it.name())));
   }
 
   private boolean anyHasLeft(FolderListing made) throws IOException {
@@ -311,7 +324,7 @@ final class FolderWatch {
         return true;
       }
     }
-    return false;
+    return rotated.lacksAny(made);
   }
 
   private static boolean hasLeft(FollowedFile file, FolderListing made) {
@@ -326,6 +339,7 @@ final class FolderWatch {
         Stream.of(
                 open.values().stream().map(file -> file.read),
                 Stream.concat(deleted.files(), grown.files()).map(ReadSoFar::of),
+                rotated.readings(),
                 seen.expected())
             .flatMap(readings -> readings)
             .map(read -> read.traits().id().number())
@@ -369,7 +383,11 @@ final class FolderWatch {
         .sorted(Comparator.comparingLong(it -> it.getValue().entry.modifiedMillis()))
         .forEach(it -> deleted.left(it.getKey()));
     long now = System.currentTimeMillis();
+    rotated.judge(listing);
     for (FollowedFile file : List.copyOf(open.values())) {
+      if (handOverIfRotated(file, now)) {
+        continue;
+      }
       noteIfMovedWhileEmpty(file, now);
       if (!waitsFor(file.name) && !stays(file, recent)) {
         boolean inPlace = file.showsOverwritingIn(listing) || file.isTouchedBatchIn(listing);
@@ -381,6 +399,7 @@ final class FolderWatch {
     }
 
     if (!started) {
+      rotated.adoptUndone(owns, listing);
       new OwedFiles(source, listing, open).check(seen, owns, answers);
     }
     if (round == 1) {
@@ -398,9 +417,27 @@ final class FolderWatch {
     deleted.listed(listing, name -> !before.containsKey(name));
   }
 
+  private boolean handOverIfRotated(FollowedFile file, long nowMillis) throws IOException {
+    String path =
+        hasLeft(file, listing) && !isHeldBack(file)
+            ? rotated.pathOf(file.name, file.read, listing)
+            : null;
+    if (path != null) {
+      retire(file, nowMillis);
+      rotated.adopt(new FileRead(file.name, 0, file.read.cursor().note(), 0, 0), path, listing);
+    }
+    return path != null;
+  }
+
+  /** Whether it has records that may be, or were said to be, repeats. */
+  private boolean isHeldBack(FollowedFile file) {
+    return arrivals.keepsUnread(file.name) && file.read.traits().length() > 0;
+  }
+
   /** A log that is rotated with no lines may still get some. */
   private void noteIfMovedWhileEmpty(FollowedFile file, long nowMillis) {
     if (file.read.offset() == 0
+        && !isHeldBack(file)
         && hasLeft(file, listing)
         && listing.withInodeOf(file.id()).stream().anyMatch(listing.passedOver::containsKey)) {
       formerNames.left(new FileRead(file.name, 0, file.read.cursor().note(), 0, nowMillis));
@@ -550,6 +587,7 @@ final class FolderWatch {
     source.forgetLost(); // All that was missing has been judged by now.
     formerNames.settle(listing);
     grown.look(listing, deleted.files());
+    found.addAll(rotated.takeBegun());
     grown.addNotices(listing, notices);
     arrivals.addNotices(notices);
     String question = arrivals.firstQuestion();
@@ -625,7 +663,8 @@ final class FolderWatch {
     }
     FileGeneration from = arrivals.judge(name, listing);
     if (from == null) {
-      ReadSoFar unread = described(arrivals.numbered(name, ReadSoFar.of(Cursor.START)), entry, id);
+      ReadSoFar unread =
+          described(arrivals.numbered(name, entry.id(), ReadSoFar.of(Cursor.START)), entry, id);
       found.add(
           new FileRead(name, 0, unread.withAll(arrivals.owesNothing(name)).cursor().note(), 0, 0));
     } else {
@@ -650,6 +689,7 @@ final class FolderWatch {
     if (barrierRounds.size() > barriersToSettle()) {
       barrierRounds.removeFirst();
     }
+    rotated.save();
     return deleted.save();
   }
 

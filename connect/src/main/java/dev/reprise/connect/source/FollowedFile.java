@@ -209,9 +209,8 @@ final class FollowedFile extends FileReader {
             : source.isAnotherFile(name, was, source.lister.entryNow(name), false));
   }
 
-  /** Whether more than a header has been read, which any number of files may share. */
   boolean gaveRecords() {
-    return linesRead > (source.hasHeaders() ? 1 : 0);
+    return source.gaveRecords(linesRead);
   }
 
   /** Whether it waits, and was found at that length to have nothing that must be read. */

@@ -1,6 +1,7 @@
 package dev.reprise.connect.source;
 
 import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
@@ -56,8 +57,9 @@ final class FormerNames {
     if (file.offset() > 0 && !source.remote) {
       ReadSoFar read = ReadSoFar.of(file);
       if (read.traits().id().isKnown()) {
-        byId.put(read.traits().id(), new Former(file.name(), read, 0));
-        byInode.put(read.traits().id().number(), new Former(file.name(), read, 0));
+        var former = new Former(RotatedName.logOf(file.name()), read, 0);
+        byId.put(read.traits().id(), former);
+        byInode.put(read.traits().id().number(), former);
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
@@ -15,17 +16,20 @@ import java.util.stream.Stream;
 /**
  * Finds a task's files that have grown since they were given names that are not input, as a rotated
  * log does until its writer reopens it. The ledger knows each by its id, whatever has its name now.
+ * It names those that {@link RotatedLogs} does not read.
  */
 final class GrownElsewhere {
   private final FolderSource source;
   private final Ledger ledger;
+  private final RotatedLogs rotated;
 
   /** What was read of each, by the name that it has now. */
   private final Map<String, FileRead> grown = new HashMap<>();
 
   private Map<String, Entry> judged = Map.of();
 
-  GrownElsewhere(FolderSource source, Ledger ledger) {
+  GrownElsewhere(FolderSource source, Ledger ledger, RotatedLogs rotated) {
+    this.rotated = rotated;
     this.source = source;
     this.ledger = ledger;
   }
@@ -56,9 +60,12 @@ final class GrownElsewhere {
     for (FileRead read : sought) {
       for (String name : listing.withInodeOf(ReadSoFar.of(read).traits().id())) {
         Entry entry = requireNonNull(listing.entry(name));
-        if (entry.length() > read.offset() && read.offset() > 0) {
+        if (entry.length() > read.offset()) {
           // It may have come back since, and been read further.
-          judge(name, entry, requireNonNullElse(ledger.readingOf(entry.id().key()), read), listing);
+          FileRead known = ledger.readingOf(entry.id().key());
+          if (known != null || (read.offset() > 0 && !RotatedName.is(read.name()))) {
+            judge(name, entry, requireNonNullElse(known, read), listing);
+          }
         }
       }
     }
@@ -74,6 +81,7 @@ final class GrownElsewhere {
     if (!name.equals(read.name())
         && entry.length() > read.offset()
         && listing.withInodeOf(entry.id()).stream().noneMatch(listing.inputs::containsKey)
+        && !rotated.follows(read, listing)
         && ReadSoFar.of(read).isLastIn(source.folder, name)) {
       grown.put(name, read);
     }
@@ -83,13 +91,14 @@ final class GrownElsewhere {
     grown.forEach((name, read) ->
         notices.put(
             name,
-            "%s in %s was renamed %s, which is not input, and has grown since: %srename it back to have the rest read"
+            "%s in %s was renamed %s, which is not input, and has grown since: %srename it back to have the rest read%s"
                 .formatted(
                     read.name(),
                     source.folder.url(),
                     name,
                     listing.inputs.containsKey(read.name())
                         ? "rotate the new file too, and then "
-                        : "")));
+                        : "",
+                    rotated.areDeclared() ? "" : ", or give the input repeats=rotated")));
   }
 }

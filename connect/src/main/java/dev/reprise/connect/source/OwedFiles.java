@@ -1,7 +1,6 @@
 package dev.reprise.connect.source;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.connect.source.FolderListing.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,7 +30,9 @@ final class OwedFiles {
     List<String> succeeded = new ArrayList<>();
     for (var each : seen.claim(owns).entrySet()) {
       String name = each.getKey();
-      if (source.lister.isInput(name)
+      if (RotatedName.is(name)) {
+        checkRotated(name, each.getValue());
+      } else if (source.lister.isInput(name)
           && !source.lost.contains(name)
           && !listing.aliases.contains(name)) {
         if (owesSeveral(name, each.getValue())) {
@@ -71,6 +72,21 @@ final class OwedFiles {
                   source.folder.url(),
                   FolderSource.asOption(doubtful),
                   FolderSource.lostOption(doubtful.toArray(String[]::new))));
+    }
+  }
+
+  /** The logs that still have names that are not input have been excused. */
+  private void checkRotated(String partition, List<ReadSoFar> readings) throws IOException {
+    if (source.lost.contains(partition) || !source.lister.isInput(RotatedName.logOf(partition))) {
+      return;
+    }
+    for (ReadSoFar reached : readings) {
+      String name = nameOf(reached.traits().id());
+      if (name != null && !listing.inputs.containsKey(name)) {
+        throw FileFate.renamedAway(source, partition, name);
+      } else if (name == null || !reached.isLastIn(source.folder, name)) {
+        missing.add(partition);
+      }
     }
   }
 
@@ -173,9 +189,6 @@ final class OwedFiles {
         }
       }
     }
-    return listing.withInodeOf(id).stream()
-        .filter(other -> requireNonNull(listing.entry(other)).id().equals(id))
-        .findFirst()
-        .orElse(null);
+    return listing.withId(id).stream().findFirst().orElse(null);
   }
 }

@@ -1,7 +1,6 @@
 package dev.reprise.connect.source;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
@@ -28,14 +27,20 @@ public final class ReadByAnother {
       List<FileRead> others, List<FileRead> own, Store folder, Predicate<String> isInput)
       throws IOException {
     var lister = new FolderLister(folder, isInput);
-    FolderListing listing = lister.list(false, Set.of());
+    Set<Long> rotated =
+        others.stream()
+            .filter(it -> RotatedName.is(it.name()))
+            .map(it -> ReadSoFar.of(it).traits().id().number())
+            .collect(Collectors.toSet());
+    FolderListing listing = lister.list(!rotated.isEmpty(), rotated);
     Set<String> missing = new TreeSet<>();
     Map<String, Long> generations = new HashMap<>();
     for (FileRead file : further(others, own)) {
       // One file can't stand for two that had its name, even if their bytes were equal.
       long generation = ReadSoFar.of(file).version();
       boolean second = generations.computeIfAbsent(file.name(), _ -> generation) != generation;
-      if (lister.isInput(file.name()) && (second || !isThere(file, folder, listing))) {
+      if (lister.isInput(RotatedName.logOf(file.name()))
+          && (second || !isThere(file, folder, listing))) {
         missing.add(file.name());
       }
     }
@@ -67,9 +72,10 @@ public final class ReadByAnother {
     Set<String> names = new LinkedHashSet<>(List.of(file.name()));
     FileId id = read.traits().id();
     // A later file with the same bytes may well have been given its inode.
-    listing.withInodeOf(id).stream()
-        .filter(name -> requireNonNull(listing.entry(name)).id().equals(id))
-        .forEach(names::add);
+    names.addAll(listing.withId(id));
+    if (RotatedName.is(file.name())) {
+      return !listing.withId(id).isEmpty();
+    }
     for (String name : names) {
       FolderListing.Entry now = listing.inputs.get(name);
       boolean same =

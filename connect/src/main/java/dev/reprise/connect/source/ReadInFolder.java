@@ -3,6 +3,7 @@ package dev.reprise.connect.source;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -118,7 +119,8 @@ public final class ReadInFolder {
 
   static String place(FileRead file) {
     ReadSoFar read = ReadSoFar.of(file);
-    return file.name() + "/" + read.version() + " " + file.offset() + " " + read.crc32c();
+    String name = RotatedName.logOf(file.name());
+    return name + "/" + read.version() + " " + file.offset() + " " + read.crc32c();
   }
 
   /** Whether these snapshots have forgotten a file that may have gone after that earlier epoch. */

@@ -34,6 +34,9 @@ final class RecentlyDeleted {
   /** The last file whose name another has taken, by that name. No snapshot has these. */
   private final Map<String, FileRead> replaced = new HashMap<>();
 
+  /** How many logs have been rotated since the last listing. */
+  private int rotations;
+
   /** When the last of the files that are no longer named went. */
   private long droppedUntil;
 
@@ -82,6 +85,12 @@ final class RecentlyDeleted {
     unsaved.add(file.name());
   }
 
+  /** A log keeps its name, so no new name makes room for the ones that it is rotated to. */
+  void addRotated(FileRead file) {
+    rotations += own.containsKey(file.name()) ? 0 : 1;
+    add(file);
+  }
+
   /** A file of that name is being read, on from the deleted one or else in its place. */
   void taken(String name, boolean readOn) {
     order.remove(name);
@@ -105,7 +114,8 @@ final class RecentlyDeleted {
 
   /** Makes room for the names of a listing that are new. */
   void listed(FolderListing listing, Predicate<String> isNew) {
-    int arrivals = 0;
+    int arrivals = rotations;
+    rotations = 0;
     for (String name : listing.inputs.keySet()) {
       if (!own.containsKey(name) && !order.remove(name) && isNew.test(name)) {
         arrivals++;

@@ -1,6 +1,7 @@
 package dev.reprise.connect.source;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static java.util.function.BinaryOperator.maxBy;
 
 import dev.reprise.api.connect.Source.Cursor;
@@ -266,10 +267,32 @@ public final class SeenFiles {
     return rolledBack.values().stream().flatMap(List::stream);
   }
 
-  /** How far those attempts got in each of these files. It is given once. */
-  Map<String, List<ReadSoFar>> claim(Predicate<String> files) {
-    Map<String, List<ReadSoFar>> reached = new TreeMap<>(rolledBack);
+  /** How far those attempts got in each of these files. */
+  Map<String, List<ReadSoFar>> expectedOf(Predicate<String> files) {
+    Map<String, List<ReadSoFar>> reached = new TreeMap<>();
+    rolledBack.forEach((name, places) -> reached.put(name, List.copyOf(places)));
     reached.keySet().removeIf(files.negate());
+    return reached;
+  }
+
+  /**
+   * The file in which that place was reached has been found elsewhere, so its name owes it no more.
+   */
+  void excuse(String file, ReadSoFar reached) {
+    List<ReadSoFar> others = requireNonNull(rolledBack.get(file));
+    others.remove(reached);
+    FileId id = reached.traits().id();
+    if (owedAfterRollback(file).id().equals(id)) {
+      owed.remove(file);
+      others.stream().filter(it -> it.offset() > 0).forEach(it -> owed.put(file, it.traits()));
+    }
+    steppedBack.remove(file, reached);
+    noted.remove(file);
+  }
+
+  /** As {@link #expectedOf}, for the last time. */
+  Map<String, List<ReadSoFar>> claim(Predicate<String> files) {
+    Map<String, List<ReadSoFar>> reached = expectedOf(files);
     rolledBack.clear();
     return reached;
   }

@@ -475,6 +475,8 @@ public final class SourceIntake {
       lane.lines += records;
       if (lane.reader instanceof FollowedFile file) {
         file.linesRead = lane.lines;
+      } else if (lane.reader instanceof RotatedFile file) {
+        file.linesRead = lane.lines;
       }
     }
   }

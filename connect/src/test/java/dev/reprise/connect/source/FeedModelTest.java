@@ -3,6 +3,7 @@ package dev.reprise.connect.source;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,6 +82,63 @@ class FeedModelTest {
     var feed = new Bucket(seed % 4 > 1, seed % 4 == 1);
     feed.bucket.encrypts = seed % 8 > 3;
     check(seed, feed.declared ? "&repeats=new" : "", feed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void logsThatAreRotated(int seed) throws IOException {
+    Files.setLastModifiedTime(Files.createDirectory(in.resolve("_old")), FileTime.fromMillis(1));
+    assumeThat(Files.getAttribute(in.resolve("_old"), "creationTime"))
+        .isNotEqualTo(FileTime.fromMillis(1));
+    check(seed, "&files=*.log&repeats=rotated", new Logs(seed % 3 == 0 ? "_old/" : ""));
+  }
+
+  /** Rotates as logrotate does, while writers add to the new log and to the old ones. */
+  private final class Logs implements Feed {
+    private final String archive;
+
+    /** The lines of each log's files, newest first. */
+    private final Map<String, List<List<String>>> logs = new HashMap<>();
+
+    Logs(String archive) {
+      this.archive = archive;
+    }
+
+    @Override
+    public void change() throws IOException {
+      String name = oneOf(List.of("a.log", "b.log"));
+      List<List<String>> files = logs.computeIfAbsent(name, _ -> new ArrayList<>());
+      int deed = random.nextInt(10);
+      if (files.isEmpty() || deed < 2) {
+        story.add("rotated " + name);
+        for (int age = files.size(); age > 0; age--) {
+          Files.move(path(name, age - 1), path(name, age));
+        }
+        Files.createFile(path(name, 0));
+        files.addFirst(new ArrayList<>());
+        append(name, 0, random.nextInt(3));
+        show(name);
+      } else if (deed < 9) {
+        append(
+            name, random.nextBoolean() ? 0 : random.nextInt(files.size()), 1 + random.nextInt(5));
+      } else if (files.size() > 1 && areCommitted(files.getLast())) {
+        story.add("deleted the oldest " + name);
+        files.removeLast();
+        FileClock.deleteOnceOlder(path(name, files.size()));
+      }
+    }
+
+    private void append(String name, int age, int count) throws IOException {
+      List<String> more = lines(count);
+      story.add("wrote " + more + " to " + in.relativize(path(name, age)));
+      write(path(name, age), more);
+      logs.get(name).get(age).addAll(more);
+      written.addAll(more);
+    }
+
+    private Path path(String name, int age) {
+      return in.resolve(age == 0 ? name : archive + name + "." + age);
+    }
   }
 
   /** Delivers each batch by a rename or, if it is careless, in any way that keeps the old bytes. */

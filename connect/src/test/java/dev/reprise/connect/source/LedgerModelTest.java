@@ -45,6 +45,9 @@ class LedgerModelTest {
     /** How many of its records were called a repeat, while more of the original could come. */
     int dismissed;
 
+    /** Each count that has been, since no answer is withdrawn. */
+    final List<Integer> calledRepeats = new ArrayList<>(List.of(0));
+
     /** How many of its records another object had too when it came, or 0. */
     int copied;
 
@@ -203,7 +206,7 @@ class LedgerModelTest {
         && extended.equals(earlier.getLast())
         && extended.size() < file.records.size()) {
       resume(name, file);
-    } else if (!isPart(name, file) && extended.size() == file.dismissed) {
+    } else if (!isPart(name, file) && file.calledRepeats.contains(extended.size())) {
       resume(name, file);
     }
   }
@@ -276,6 +279,7 @@ class LedgerModelTest {
       file.read = file.copied;
     } else if (isPart(name, file)) {
       file.dismissed = file.records.size();
+      file.calledRepeats.add(file.dismissed);
     } else {
       resume(name, file);
     }
@@ -307,6 +311,12 @@ class LedgerModelTest {
   }
 
   private void remove(String name) throws IOException {
+    if (bucket != null && !alwaysNew && equalsAnother(folder.get(name))) {
+      // A rename that is quicker may stop the input instead, as FeedModelTest has it.
+      for (int epoch = 0; epoch < FormerNames.BARRIERS_TO_AGREE; epoch++) {
+        settle();
+      }
+    }
     story.add("removed " + name);
     Present file = folder.remove(name);
     if (file.read >= 0 && !bytesOf(file.records).isEmpty()) {

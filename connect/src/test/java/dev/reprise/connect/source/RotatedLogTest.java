@@ -2,7 +2,11 @@ package dev.reprise.connect.source;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,15 +14,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log gets a name that is not input, another takes its name, and its writer adds a line. */
 class RotatedLogTest {
   @TempDir Path in;
 
-  private Followers follow(String lines) throws IOException {
+  private Followers follow(String lines, String repeats) throws IOException {
     Files.createDirectory(in.resolve("_old"));
     Files.writeString(in.resolve("app.log"), lines);
-    return new Followers(in + "?follow=true&files=*.log&repeats=rotated")
+    return new Followers(in + "?follow=true&files=*.log&repeats=" + repeats)
         .start(1)
         .readAll()
         .commit();
@@ -36,34 +41,90 @@ class RotatedLogTest {
 
   @ParameterizedTest
   @CsvSource({"app.log.1, false", "app.log.1, true", "_old/app.log, true"})
-  void itIsNamedUntilItIsRenamedBackAndIsThenReadOn(String old, boolean restarts)
+  void itIsReadOnWhereverItIsAndWhenItIsRenamedBack(String old, boolean restarts)
       throws IOException {
-    try (var run = follow("1\n2\n")) {
+    try (var run = follow("1\n2\n", "rotated")) {
       rotate(old, "4\n");
-      assertThat(run.readAll().commit().problem()).isNullOrEmpty();
+      run.readAll().commit();
       Files.writeString(in.resolve(old), "3\n", APPEND);
-      assertThat((restarts ? run.start(2) : run).readAll().commit().problem())
-          .contains(old, "has grown");
+      (restarts ? run.start(2) : run).readAll().commit();
+      assertThat(run.committed).containsExactly("1", "2", "4", "3");
+      assertThat(run.snapshots).flatMap(TaskSnapshot::positions).hasSize(1);
 
       swap("app.log.2", old);
+      Files.writeString(in.resolve("app.log"), "5\n", APPEND);
       run.readAll();
-      assertThat((restarts ? run.start(1) : run).readAll().commit().problem()).isNullOrEmpty();
-      Files.writeString(in.resolve("app.log.2"), "5\n", APPEND);
+      (restarts ? run.start(1) : run).readAll().commit();
+      Files.writeString(in.resolve("app.log.2"), "6\n", APPEND);
+      run.commit();
       swap(old, "app.log.2");
       assertThat(run.readAll().commit().problem()).isNullOrEmpty();
-      assertThat(run.committed).containsExactly("1", "2", "4", "3", "5");
+      assertThat(run.committed).containsExactly("1", "2", "4", "3", "5", "6");
     }
   }
 
   @Test
-  void oneThatWasEmptyIsNamedAfterAnotherRotationToo() throws IOException {
-    try (var run = follow("")) {
+  void ifItWasNotDeclaredItIsNamedUntilItIs() throws IOException {
+    try (var run = follow("", "new")) {
       rotate("app.log.1", "2\n");
       run.readAll().commit();
       rotate("app.log.2", "3\n");
       run.readAll().commit();
       Files.writeString(in.resolve("app.log.1"), "1\n", APPEND);
-      assertThat(run.start(1).readAll().commit().problem()).contains("app.log.1", "has grown");
+      assertThat(run.start(1).readAll().commit().problem())
+          .contains("app.log.1", "has grown", "repeats=rotated");
+      run.url = run.url.replace("=new", "=rotated");
+      assertThat(run.start(2).readAll().commit().committed).containsExactly("2", "3", "1");
+      assertThat(run.problem()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itMayNotBeDeletedBeforeItsLateLinesAreCommitted(boolean wereRead) throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      rotate("app.log.1", "");
+      run.commit();
+      Path old = Files.writeString(in.resolve("app.log.1"), "2\n", APPEND);
+      if (wereRead) {
+        run.readAll().readAll();
+      } else {
+        run.commit();
+      }
+      Files.delete(old);
+      String stop = catchThrowable(run.start(2)::readAll).getMessage();
+      assertThat(stop).contains("app.log", "was deleted");
+      run.url += "&" + stop.replaceFirst(".*(lost=\\S+).*", "$1");
+      assertThat(run.start(1).readAll().commit().committed).containsExactly("1");
+    }
+  }
+
+  @Test
+  void itIsNotReadAgainUnderANameThatIsInput() throws IOException {
+    try (var run = follow("", "rotated")) {
+      rotate("app.log.1", "");
+      Files.writeString(in.resolve("app.log.1"), "1\n", APPEND);
+      run.readAll().commit();
+      Files.move(in.resolve("app.log.1"), in.resolve("other.log"));
+      for (int tasks = 1; tasks < 4; tasks++) {
+        assertThatThrownBy(run.start(tasks)::readAll).hasMessageContaining("renamed other.log");
+      }
+    }
+  }
+
+  @Test
+  void itsLateRowsHaveItsOwnHeaderAndComeBeforeTheNewLogsInASerialFolder() throws IOException {
+    try (var run = follow("", "rotated&serial=true")) {
+      run.encoding = new Encoding.Csv(',', "n");
+      Files.writeString(in.resolve("app.log"), "n\n1\n", APPEND);
+      run.start(1).readAll().commit().committed.clear();
+      Files.writeString(in.resolve("app.log"), "2\n", APPEND);
+      rotate("app.log.1", "n\n3\n");
+      Followers.Task task = run.tasks.getFirst();
+      task.look();
+      assertThat(task.partitions()).hasSize(2);
+      task.read(task.intake.turnOf(task.partitions().iterator().next()), 10);
+      assertThat(run.commit().committed).containsExactly("2");
     }
   }
 }

@@ -25,9 +25,9 @@ public record FileRead(String name, long offset, String note, long lines, long g
     return new FileRead(name, 0, note, 0, 0);
   }
 
-  /** Ask it only of one that is among a task's deleted files, all others of which were read. */
+  /** Ask it only of one that is among a task's deleted files, all others of which have gone. */
   public boolean waits() {
-    return offset == 0 && !standsForForgotten();
+    return offset == 0 && goneMillis == 0 && !standsForForgotten();
   }
 
   public boolean saysMendable() {
