@@ -1,10 +1,13 @@
 package dev.reprise.s3;
 
 import dev.reprise.store.StoreFull;
+import dev.reprise.store.Unavailable;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
@@ -15,6 +18,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Errors {
   static final int FORBIDDEN = 403;
   private static final int INSUFFICIENT_STORAGE = 507;
+  private static final Set<Integer> PASSING = Set.of(500, 502, 503, 504);
 
   private S3Errors() {}
 
@@ -31,6 +35,13 @@ final class S3Errors {
     return e.statusCode() == INSUFFICIENT_STORAGE
         || errorCode(e).contains("QuotaExceeded")
         || String.valueOf(e.getMessage()).contains("no space left on device");
+  }
+
+  private static boolean mayPass(SdkException e) {
+    if (e instanceof S3Exception reply) {
+      return reply.isThrottlingException() || PASSING.contains(reply.statusCode());
+    }
+    return e.getCause() instanceof IOException || e.getCause() instanceof RetryableException;
   }
 
   static String errorCode(S3Exception e) {
@@ -50,7 +61,10 @@ final class S3Errors {
           new AccessDeniedException(name + " in " + url, null, "access denied: " + e.getMessage());
       case S3Exception reply when meansFull(reply) ->
           new StoreFull(url.toString(), String.valueOf(e.getMessage()));
-      default -> new IOException("'" + name + "' in " + url + ": " + e.getMessage(), e);
+      default -> {
+        String message = "'" + name + "' in " + url + ": " + e.getMessage();
+        yield mayPass(e) ? new Unavailable(message, e) : new IOException(message, e);
+      }
     };
   }
 }

@@ -13,6 +13,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
+import dev.reprise.store.Unavailable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -199,6 +200,17 @@ class S3FaultsTest {
     assertThatThrownBy(() -> store.read("object"))
         .isNotInstanceOf(NoSuchFileException.class)
         .hasMessageContaining("create it first");
+  }
+
+  @Test
+  void throttlingAndLostConnectionsMayPassAndABadRequestMayNot() {
+    for (HttpHandler reply : List.of(error(503, "SlowDown"), HANG_UP)) {
+      replies(Collections.nCopies(10, reply).toArray(HttpHandler[]::new));
+      assertThatThrownBy(() -> store.read("object")).isInstanceOf(Unavailable.class);
+      script.clear();
+    }
+    replies(error(400, "InvalidArgument"));
+    assertThatThrownBy(() -> store.read("object")).isExactlyInstanceOf(IOException.class);
   }
 
   @Test

@@ -1,16 +1,14 @@
 package dev.reprise.state;
 
-import dev.reprise.host.Interrupts;
 import dev.reprise.state.run.RunIndexes;
 import dev.reprise.state.run.RunReader;
 import dev.reprise.state.run.RunSource;
 import dev.reprise.store.Damaged;
+import dev.reprise.store.Outages;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,9 +23,6 @@ import org.slf4j.LoggerFactory;
 /** The runs that one task has open, with what must be given back for each. Thread-safe. */
 final class OpenRuns {
   private static final Logger LOG = LoggerFactory.getLogger(OpenRuns.class);
-
-  /** How long a read waits out an outage before it fails the task, which then restarts. */
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   private final StateEngine engine;
   private final int keyGroups;
@@ -134,35 +129,9 @@ final class OpenRuns {
     unnamed.clear();
   }
 
-  private interface Call<T> {
-    T call() throws IOException;
-  }
-
-  private <T> T patiently(Call<T> call) throws IOException {
-    long waitedMillis = 0;
-    while (true) {
-      try {
-        return call.call();
-      } catch (Damaged | NoSuchFileException e) {
-        throw e;
-      } catch (IOException e) {
-        if (closed || waitedMillis > PATIENCE.toMillis()) {
-          throw e;
-        }
-        long pause = Math.clamp(waitedMillis, 5, 1000);
-        waitedMillis += pause;
-        sleep(pause);
-      }
-    }
-  }
-
-  private static void sleep(long millis) throws InterruptedIOException {
-    try {
-      Interrupts.outlastPause(() -> Thread.sleep(millis));
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for the store");
-    }
+  private <T> T patiently(Outages.Call<T> call) throws IOException {
+    return Outages.waitOut(
+        call, e -> !closed && !(e instanceof Damaged || e instanceof NoSuchFileException));
   }
 
   private final class Patient implements RunSource {

@@ -117,13 +117,13 @@ public final class FolderSource implements Source {
       @Nullable Encoding encoding,
       FileChoices choices) {
     this.choices = choices;
-    this.lister = new FolderLister(folder, isInput);
+    this.remote = !(folder instanceof DirectoryStore);
+    this.folder = remote ? new PatientBucket(folder) : folder;
+    this.lister = new FolderLister(this.folder, isInput);
     this.lost = new HashSet<>(lost);
 
     this.encoding = encoding;
-    this.folder = folder;
     this.follow = follow;
-    this.remote = !(folder instanceof DirectoryStore);
     this.open = !follow && folder instanceof DirectoryStore local ? new OpenFiles(local) : null;
   }
 
@@ -135,7 +135,7 @@ public final class FolderSource implements Source {
   /** A task that follows the folder calls this before it opens a file. */
   public void followWith(Following means) {
     following = means;
-    level = means.level();
+    serveATask(means.level());
   }
 
   /** Starts to keep account of a followed folder. See {@link FolderWatch#FolderWatch}. */
@@ -153,7 +153,8 @@ public final class FolderSource implements Source {
     FolderWatch account = watch;
     String notice = account == null ? null : account.notice();
     var first = holdUps.firstEntry();
-    return Optional.ofNullable(first == null ? notice : first.getValue());
+    return (folder instanceof PatientBucket bucket ? bucket.holdUp() : Optional.<String>empty())
+        .or(() -> Optional.ofNullable(first == null ? notice : first.getValue()));
   }
 
   @Override
@@ -280,8 +281,15 @@ public final class FolderSource implements Source {
    * of a feature level.
    */
   public void readWith(SharedListing shared, int featureLevel) {
-    level = featureLevel;
+    serveATask(featureLevel);
     listings = shared;
+  }
+
+  private void serveATask(int featureLevel) {
+    level = featureLevel;
+    if (folder instanceof PatientBucket bucket) {
+      bucket.bePatient();
+    }
   }
 
   /** Null until the folder has been listed, which may take minutes, and must hold no barrier up. */

@@ -27,6 +27,13 @@ final class TestBucket {
   /** Whether equal objects get different versions, as in a bucket that encrypts with KMS. */
   volatile boolean encrypts;
 
+  interface Hook {
+    void take(String method, String name) throws IOException;
+  }
+
+  /** May refuse a request. */
+  volatile Hook onRequest = (_, _) -> {};
+
   private final MemoryStore objects = new MemoryStore();
 
   /** Each character is one byte. */
@@ -45,6 +52,9 @@ final class TestBucket {
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
               requests.incrementAndGet();
+              onRequest.take(
+                  method.getName(),
+                  arguments != null && arguments[0] instanceof String it ? it : "");
               try {
                 return switch (method.getName()) {
                   case "listVersions" -> list();

@@ -1,0 +1,62 @@
+package dev.reprise.connect.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.store.Unavailable;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a followed bucket's server, and the tools that fill it, may do to an input. */
+class BucketInputTest {
+  private final TestBucket bucket = new TestBucket();
+  private final Followers run = new Followers("s3://bucket/in?follow=true");
+
+  @BeforeEach
+  void follow() throws IOException {
+    run.objects = bucket::open;
+    bucket.put("a", "1\n");
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    run.close();
+  }
+
+  @Test
+  void aTaskWaitsOutThrottlingAndSaysSo() throws IOException {
+    run.start(1);
+    var requests = new AtomicInteger();
+    List<String> problems = new CopyOnWriteArrayList<>();
+    Thread task = Thread.currentThread();
+    bucket.onRequest =
+        (method, _) -> {
+          problems.add(task.equals(Thread.currentThread()) ? run.problem() : "");
+          if (Set.of("read", "listVersions").contains(method)
+              && requests.incrementAndGet() % 4 > 0) {
+            throw new Unavailable("slow down", new IOException());
+          }
+        };
+    assertThat(run.readAll().commit().committed).containsExactly("1");
+    assertThat(problems).contains("waiting for the input's server: slow down");
+  }
+
+  @Test
+  void aTaskDoesNotWaitOutARefusal() throws IOException {
+    run.start(1);
+    bucket.onRequest =
+        (method, _) -> {
+          if (method.equals("read")) {
+            throw new AccessDeniedException("a");
+          }
+        };
+    assertThatThrownBy(run::readAll).isInstanceOf(AccessDeniedException.class);
+  }
+}
