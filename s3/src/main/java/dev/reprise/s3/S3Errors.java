@@ -57,6 +57,9 @@ final class S3Errors {
       case NoSuchKeyException _ -> new NoSuchFileException(name + " in " + url);
       case NoSuchBucketException _ ->
           new IOException("the bucket of " + url + " does not exist; create it first", e);
+      case S3Exception reply when errorCode(reply).equals("InvalidObjectState") ->
+          new AccessDeniedException(
+              name + " in " + url, null, "it is archived, and must be restored before it is read");
       case S3Exception reply when reply.statusCode() == FORBIDDEN ->
           new AccessDeniedException(name + " in " + url, null, "access denied: " + e.getMessage());
       case S3Exception reply when meansFull(reply) ->

@@ -214,6 +214,12 @@ class S3FaultsTest {
   }
 
   @Test
+  void anArchivedObjectIsCalledSo() {
+    replies(error(403, "InvalidObjectState"));
+    assertThatThrownBy(() -> store.read("object")).hasMessageContaining("is archived");
+  }
+
+  @Test
   void aFullDiskAndASpentQuotaAreStoreFull() {
     replies(error(507, "XMinioStorageFull"), error(400, "XMinioAdminBucketQuotaExceeded"));
     assertThatThrownBy(() -> store.create("entry", MINE)).isInstanceOf(StoreFull.class);

@@ -159,11 +159,10 @@ final class FileFate {
             || (!source.remote
                 && source.lister.entryNow(file.name).id().number() != now.id().number());
       }
-      // Fixed-width rows make batches of one length, which may well end alike too.
+      // Nothing checks an object later, since one that stays as it is may be archived.
       return !isRewritten(now)
           || (file.read.endsIn(source.folder, file.name)
-              && (now.length() > file.read.offset()
-                  || file.read.isStillIn(source.folder, file.name, 0)));
+              && file.read.isStillIn(source.folder, file.name, 0));
     } catch (NoSuchFileException _) {
       return true;
     }
@@ -172,8 +171,8 @@ final class FileFate {
   private boolean isRewritten(Entry now) {
     return file.read.offset() > 0
         && now.version().isKnown()
-        && file.id().isKnown()
-        && !now.version().equals(file.id());
+        && !(now.version().equals(file.id())
+            && now.modifiedMillis() == file.read.traits().modifiedMillis());
   }
 
   private @Nullable String otherName() throws IOException {

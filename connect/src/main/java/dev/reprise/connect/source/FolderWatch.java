@@ -195,6 +195,13 @@ final class FolderWatch {
     return !started && answers.putBack().contains(name) && seen.owedAfterStepBack(name) != null;
   }
 
+  /** Whether the listing shows each change of an object. Any thread may ask. */
+  boolean listsVersions() {
+    FolderListing made = means.listings().newest();
+    return made != null
+        && made.inputs.values().stream().limit(1).allMatch(it -> it.version().isKnown());
+  }
+
   FolderListing listing() {
     return listing;
   }

@@ -243,6 +243,10 @@ final class FollowedFile extends FileReader {
       return noteHoldUp(Status.CAUGHT_UP, now);
     }
     lookedAt = now;
+    if (isAllReadAndUnchanged(now)) {
+      lengthSeen = read.offset();
+      return noteHoldUp(Status.CAUGHT_UP, now);
+    }
     before = read;
     Status status;
     boolean replaced = false;
@@ -465,6 +469,26 @@ final class FollowedFile extends FileReader {
     return half && inQuote ? Status.WAITING : status;
   }
 
+  /** Of an object, without reading it, which is refused once it has been archived. */
+  private boolean isAllReadAndUnchanged(long now) throws IOException {
+    FolderListing listing = watch.listing();
+    Entry entry = listing.inputs.get(name);
+    if (!read.all() || entry == null || !isVouchedFor(entry) || entry.length() != read.offset()) {
+      return false;
+    }
+    try {
+      return now - listing.nanos < FRESH_NANOS
+          || FileId.ofObject(folder.version(name), read.offset()).equals(id());
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /** An object is given a version only once that is known to have all that was read. */
+  private boolean isVouchedFor(Entry entry) {
+    return entry.version().isKnown() && entry.version().equals(id());
+  }
+
   /** Goes by the last look or the last listing, whichever is later, if that is recent. */
   private boolean seemsUnchanged(long now) {
     FolderListing listing = watch.listing();
@@ -475,8 +499,11 @@ final class FollowedFile extends FileReader {
     return now - listing.nanos < FRESH_NANOS && entry != null && entry.length() == lengthSeen;
   }
 
-  /** Checks the file from another thread, and returns whether it is still followed. */
+  /** Checks the file from another thread, and returns whether it must be checked again. */
   boolean patrol() throws IOException {
+    if (source.remote && watch.listsVersions()) {
+      return false;
+    }
     try {
       checkAllUnlessSucceeded();
     } catch (IOException e) {

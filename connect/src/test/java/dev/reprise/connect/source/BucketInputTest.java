@@ -49,6 +49,29 @@ class BucketInputTest {
   }
 
   @Test
+  void anObjectThatWasReadIsNotFetchedAgain() throws IOException {
+    run.start(1).readAll().commit();
+    bucket.onRequest =
+        (method, name) -> {
+          if (method.equals("read") && name.equals("a")) {
+            throw new AccessDeniedException("archived");
+          }
+        };
+    bucket.put("b", "2\n");
+    assertThat(run.start(2).readAll().commit().committed).containsExactly("1", "2");
+  }
+
+  @Test
+  void aLongerVersionIsComparedWithAllThatWasReadBeforeItIsTrusted() throws IOException {
+    String rest = "7\n".repeat(300);
+    bucket.put("a", "1\n" + rest);
+    run.start(1).readAll().commit();
+    bucket.put("a", "2\n" + rest + "3\n");
+    assertThatThrownBy(run::commit).hasMessageContaining("has changed");
+    assertThatThrownBy(run.start(2)::commit).hasMessageContaining("has changed");
+  }
+
+  @Test
   void aTaskDoesNotWaitOutARefusal() throws IOException {
     run.start(1);
     bucket.onRequest =
