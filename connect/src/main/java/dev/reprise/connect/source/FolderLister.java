@@ -57,6 +57,11 @@ final class FolderLister {
     return !HIDDEN.matcher(name).find() && pattern.test(name);
   }
 
+  /** Hadoop and EMR leave an empty object of such a name beside each folder. */
+  static boolean isFolderMarker(String name) {
+    return name.endsWith("_$folder$");
+  }
+
   static boolean isInHiddenFolder(String name) {
     return HIDDEN.matcher(name.substring(0, name.lastIndexOf('/') + 1)).find();
   }

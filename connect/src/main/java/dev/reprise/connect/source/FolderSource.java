@@ -2,6 +2,7 @@ package dev.reprise.connect.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.Source;
@@ -119,7 +120,10 @@ public final class FolderSource implements Source {
     this.choices = choices;
     this.remote = !(folder instanceof DirectoryStore);
     this.folder = remote ? new PatientBucket(folder) : folder;
-    this.lister = new FolderLister(this.folder, isInput);
+    // A marker never grows, so as a followed partition it would hold the watermark.
+    this.lister =
+        new FolderLister(
+            this.folder, follow ? isInput.and(not(FolderLister::isFolderMarker)) : isInput);
     this.lost = new HashSet<>(lost);
 
     this.encoding = encoding;
@@ -239,7 +243,8 @@ public final class FolderSource implements Source {
     }
     // The planned start's note is about the file's end.
     Cursor start = from.offset() == 0 ? Cursor.START : from;
-    if (choices.hasRows(partition.name())) {
+    boolean isMarker = partition.end() == 0 && FolderLister.isFolderMarker(partition.name());
+    if (choices.hasRows(partition.name()) && !isMarker) {
       return new RowFile(this, partition, start);
     }
     Reader file = bytesOf(partition, start);

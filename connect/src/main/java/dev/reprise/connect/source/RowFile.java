@@ -13,6 +13,7 @@ import dev.reprise.formats.table.PartitionPath;
 import dev.reprise.store.Checked;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -135,7 +136,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
       planned = PlannedEnd.of(PlannedEnd.plan(source.folder, name, source.lister.length(name)));
     }
     end = end != null ? end : endNow();
-    FileFormat.Reader opened = source.rowFormat().reader(this, source.choices::wants, rows);
+    FileFormat.Reader opened = openRows(source.rowFormat());
     texts = TextFields.of(opened.schema().columns(), source.choices);
     List<Field> columns = new ArrayList<>(texts.type().parts());
     PartitionPath.valuesIn(name)
@@ -149,6 +150,16 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
     refuseOtherCase("", columns);
     reader = opened;
     return opened;
+  }
+
+  private FileFormat.Reader openRows(FileFormat format) throws IOException {
+    try {
+      return format.reader(this, source.choices::wants, rows);
+    } catch (NoSuchFileException | InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException("%s in %s: %s".formatted(name, source.folder.url(), e.getMessage()), e);
+    }
   }
 
   /** An old file may lack a column, but one that spells it otherwise would lose its values. */

@@ -3,8 +3,11 @@ package dev.reprise.connect.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.api.connect.FileFormat;
+import dev.reprise.api.connect.Source;
 import dev.reprise.store.Unavailable;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Set;
@@ -69,6 +72,35 @@ class BucketInputTest {
     bucket.put("a", "2\n" + rest + "3\n");
     assertThatThrownBy(run::commit).hasMessageContaining("has changed");
     assertThatThrownBy(run.start(2)::commit).hasMessageContaining("has changed");
+  }
+
+  @Test
+  void aFoldersMarkerIsNoPartition() throws IOException {
+    bucket.put("day=1_$folder$", "");
+    assertThat(run.start(1).readAll().tasks.getFirst().partitions()).hasSize(1);
+  }
+
+  @Test
+  void aFoldersMarkerHasNoRowsAndABadFileOfRowsIsNamed() throws IOException {
+    bucket.put("day=1_$folder$", "");
+    FileFormat refusing =
+        (FileFormat)
+            Proxy.newProxyInstance(
+                FileFormat.class.getClassLoader(),
+                new Class<?>[] {FileFormat.class},
+                (_, _, _) -> {
+                  throw new IOException("it has no footer");
+                });
+    var rows =
+        new FileChoices(_ -> refusing, "rows", null, Set.of(), Set.of(), false, false, false);
+    try (var source = new FolderSource(bucket.open(), false, Set.of(), _ -> true, null, rows)) {
+      var into = new Chunk(List::of);
+      Source.Partition file = source.plan().getFirst();
+      Source.Partition marker = source.plan().getLast();
+      assertThat(source.open(marker, marker.start()).read(1, into)).isEqualTo(Source.Status.ENDED);
+      assertThatThrownBy(() -> source.open(file, file.start()).read(1, into))
+          .hasMessageContainingAll("a in ", "it has no footer");
+    }
   }
 
   @Test
