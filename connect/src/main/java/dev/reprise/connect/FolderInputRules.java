@@ -30,6 +30,6 @@ final class FolderInputRules implements InputRules {
 
   @Override
   public boolean changesRecords(String option, @Nullable String recorded, @Nullable String value) {
-    return !List.of("lost", "put-back", "answered", "repeats").contains(option);
+    return !List.of("lost", "put-back", "answered", "repeats", "every").contains(option);
   }
 }

@@ -68,7 +68,21 @@ public record FolderUrl(String folder, boolean follow) {
         Objects.requireNonNullElse(takeNames(options, "bytes"), Set.of()),
         "true".equals(options.take("ordered", "true|false", "true or false")),
         "true".equals(options.take("serial", "true|false", "true or false")),
-        options.take("partitions", "headers", "headers") != null);
+        options.take("partitions", "headers", "headers") != null,
+        InputUrl.duration(
+            Objects.requireNonNullElse(
+                options.take("every", InputUrl.TIME, "a time such as 30s or 10m"), "0s")));
+  }
+
+  /** Refuses the options that a node of a release before that feature level would not know. */
+  public static void checkKnownAt(int level, String inputUrl) {
+    if (level < FileAnswers.LEVEL_WITH_FEEDS
+        && (answers(inputUrl).feed() == Feed.LOGS
+            || !choices(inputUrl, FileChoices.NONE.formats()).every().isZero())) {
+      throw new IllegalArgumentException(
+          "repeats=rotated and every= need feature level %d. Once every node runs this release, run `reprise level --raise %1$d`"
+              .formatted(FileAnswers.LEVEL_WITH_FEEDS));
+    }
   }
 
   private static @Nullable Set<String> takeNames(Options options, String option) {

@@ -12,25 +12,22 @@ import org.jspecify.annotations.Nullable;
  *     watermark back; null for {@code idle=never}
  */
 public record InputUrl(String url, long rate, @Nullable Duration idle, InputOrder order) {
+  static final String TIME = "[0-9]{1,6}(ms|s|m|h)";
   private static final Duration DEFAULT_IDLE = Duration.ofMinutes(1);
 
   public static InputUrl parse(String url) {
     var options = new Options(url);
     String rate = options.take("rate", "[1-9][0-9]{0,9}", "records a second");
-    String idle =
-        options.take("idle", "never|[0-9]{1,6}(ms|s|m|h)", "a time such as 30s or 5m, or never");
+    String idle = options.take("idle", "never|" + TIME, "a time such as 30s or 5m, or never");
     InputOrder order = InputOrder.take(options);
     return new InputUrl(
         options.rest(),
         rate == null ? 0 : Long.parseLong(rate),
-        idle == null ? DEFAULT_IDLE : duration(idle),
+        idle == null ? DEFAULT_IDLE : idle.equals("never") ? null : duration(idle),
         order);
   }
 
-  private static @Nullable Duration duration(String text) {
-    if (text.equals("never")) {
-      return null;
-    }
+  static Duration duration(String text) {
     return text.endsWith("ms")
         ? Duration.ofMillis(Long.parseLong(text, 0, text.length() - 2, 10))
         : Duration.parse("PT" + text);

@@ -23,6 +23,11 @@ public enum PlanRule {
   /** A folder of changes with a primary key. Each key's last change is kept, with its time. */
   TIMES_ORDER_FILES(2, "a change's time counts for more than the name of its file"),
 
+  /** It puts the time in the folder's URL, which release 0.6.0 would refuse. */
+  MONITOR_INTERVAL(
+      2,
+      "a folder is listed once in its source.monitor-interval, where it used to be every second"),
+
   /** Arithmetic, sums and casts whose result does not fit its type. */
   OVERFLOW_STOPS(2, "an overflow stops the script, where it used to wrap or give NULL"),
   /** A user's aggregate with no GROUP BY, in a subquery or a join. */

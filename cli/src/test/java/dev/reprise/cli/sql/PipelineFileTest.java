@@ -93,6 +93,19 @@ class PipelineFileTest {
   }
 
   @Test
+  void aFolderIsListedAsOftenAsItsTableSays() throws IOException {
+    String text =
+        """
+        CREATE TABLE t (id INT) WITH ('connector' = 'filesystem', 'path' = '/in', 'format' = 'json',
+          'source.monitor-interval' = '10 min');
+        CREATE TABLE o (id INT) WITH ('connector' = 'blackhole');
+        INSERT INTO o SELECT id FROM t;
+        """;
+    var file = PipelineFile.of(Files.writeString(dir.resolve("t.sql"), text));
+    assertThat(file.inputsWith(Map.of()).get("t")).contains("every=600s");
+  }
+
+  @Test
   void aTopicOfChangesStaysInOrderIfAFolderStandsInForIt() throws IOException {
     String text =
         """

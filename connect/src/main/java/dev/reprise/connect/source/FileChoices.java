@@ -3,11 +3,12 @@ package dev.reprise.connect.source;
 import dev.reprise.api.connect.FileFormat;
 import dev.reprise.connect.rolling.FileFormats;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the files of a bounded folder are read.
+ * How the files of a folder are read.
  *
  * @param format {@code format=NAME}: a plug-in's format, whatever the files are called
  * @param columns {@code columns=A,B}: those to read of such files, or null for all
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param serial {@code serial=true}: one task reads all files in order of name, even if followed
  * @param headers {@code partitions=headers}: other files' records are messages, with a header for
  *     each {@code NAME=VALUE} folder in the file's path
+ * @param every {@code every=10m}: the time between a followed folder's listings, or zero for the
+ *     least
  */
 public record FileChoices(
     FileFormats formats,
@@ -26,7 +29,8 @@ public record FileChoices(
     Set<String> bytes,
     boolean ordered,
     boolean serial,
-    boolean headers) {
+    boolean headers,
+    Duration every) {
   /** No text is in a file with this extension, so it needs no {@code format=}. */
   private static final String PARQUET = "parquet";
 
@@ -41,7 +45,8 @@ public record FileChoices(
           Set.of(),
           false,
           false,
-          false);
+          false,
+          Duration.ZERO);
 
   boolean hasRows(String file) {
     return format != null || file.endsWith("." + PARQUET);

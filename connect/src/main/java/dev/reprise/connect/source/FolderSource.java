@@ -225,7 +225,7 @@ public final class FolderSource implements Source {
     }
     if (name.matches(".*[?&][\\w.]+=.*")) {
       throw new IllegalArgumentException(
-          "%s is not an option of an input folder; give follow, files, lost, put-back, repeats, rate or idle"
+          "%s is not an option of an input folder; give follow, files, lost, put-back, repeats, every, rate or idle"
               .formatted(name.substring(name.indexOf('?') + 1)));
     }
   }

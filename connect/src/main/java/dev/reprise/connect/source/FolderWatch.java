@@ -19,6 +19,7 @@ import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,9 +47,6 @@ import org.jspecify.annotations.Nullable;
  * lists the folder afresh before it lets a barrier pass.
  */
 final class FolderWatch {
-  /** From this feature level, batches and rotated logs each have their own declaration. */
-  private static final int LEVEL_WITH_FEEDS = 7;
-
   /** What may be read again for checksums at one listing, in 1,000 reads, or 2 if remote. */
   private static final int RECOVERY_BYTES = 16 << 20;
 
@@ -69,8 +67,8 @@ final class FolderWatch {
   private final Map<String, FollowedFile> open = new TreeMap<>();
   private final List<String> gone = new ArrayList<>();
   private final Queue<FollowedFile> toPatrol = new ConcurrentLinkedQueue<>();
-  private final RepeatedWork lister = new RepeatedWork(this::listInBackground, 30);
-  private final RepeatedWork patrol = new RepeatedWork(this::patrol, 0);
+  private final RepeatedWork lister;
+  private final RepeatedWork patrol = new RepeatedWork(this::patrol, 0, Duration.ZERO);
 
   /** Sentences about files that are not read as they stand, by name. */
   private final Map<String, String> notices = new TreeMap<>();
@@ -86,7 +84,8 @@ final class FolderWatch {
   private long nextDeepAt = System.nanoTime();
 
   /**
-   * When its last round ended. A listing that another task has begun since will do for the next.
+   * When its last round ended. A listing that another task has begun since will do for the next, if
+   * it is recent.
    */
   private long roundEndedAt = System.nanoTime();
 
@@ -117,11 +116,12 @@ final class FolderWatch {
       throws IOException {
     this.source = source;
     this.means = means;
+    this.lister = new RepeatedWork(this::listInBackground, 30, source.choices.every());
     this.seen = means.seen();
     this.owns = share::has;
     boolean saysNew = means.answers().feed() == Feed.BATCHES;
     this.newMeansBatches =
-        means.level() >= LEVEL_WITH_FEEDS
+        means.level() >= FileAnswers.LEVEL_WITH_FEEDS
             && (!saysNew
                 || ReadInFolder.isBeforeFirstEpoch(restored)
                 || restored.stream()
@@ -136,7 +136,7 @@ final class FolderWatch {
             owns, restored.stream().flatMap(task -> task.deleted().stream()).toList());
     var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
     this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil());
-    boolean areLogs = arrivals.areLogs() && means.level() >= LEVEL_WITH_FEEDS;
+    boolean areLogs = arrivals.areLogs() && means.level() >= FileAnswers.LEVEL_WITH_FEEDS;
     this.rotated = new RotatedLogs(source, means, deleted, areLogs, gone::add);
     this.grown = new GrownElsewhere(source, ledger, rotated);
     this.formerNames = new FormerNames(source, owns, ledger, this::readOf);
@@ -707,7 +707,8 @@ final class FolderWatch {
   private void listInBackground() throws IOException {
     long start = System.nanoTime();
     boolean deep = start - nextDeepAt >= 0;
-    newest = listAfter(roundEndedAt, deep);
+    long lately = start - RepeatedWork.LONGEST_PAUSE_NANOS;
+    newest = listAfter(roundEndedAt - lately > 0 ? roundEndedAt : lately, deep);
     roundEndedAt = System.nanoTime();
     nextDeepAt = deep ? start + (System.nanoTime() - start) * 30 : nextDeepAt;
   }

@@ -477,7 +477,7 @@ final class FollowedFile extends FileReader {
       return false;
     }
     try {
-      return now - listing.nanos < FRESH_NANOS
+      return isFresh(listing, now)
           || FileId.ofObject(folder.version(name), read.offset()).equals(id());
     } catch (NoSuchFileException _) {
       return false;
@@ -489,6 +489,10 @@ final class FollowedFile extends FileReader {
     return entry.version().isKnown() && entry.version().equals(id());
   }
 
+  private boolean isFresh(FolderListing listing, long now) {
+    return now - listing.nanos < FRESH_NANOS + source.choices.every().toNanos();
+  }
+
   /** Goes by the last look or the last listing, whichever is later, if that is recent. */
   private boolean seemsUnchanged(long now) {
     FolderListing listing = watch.listing();
@@ -496,7 +500,7 @@ final class FollowedFile extends FileReader {
       return now - lookedAt < FRESH_NANOS;
     }
     Entry entry = listing.inputs.get(name);
-    return now - listing.nanos < FRESH_NANOS && entry != null && entry.length() == lengthSeen;
+    return isFresh(listing, now) && entry != null && entry.length() == lengthSeen;
   }
 
   /** Checks the file from another thread, and returns whether it must be checked again. */

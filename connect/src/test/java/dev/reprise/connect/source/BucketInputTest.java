@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.connect.FileFormat;
 import dev.reprise.api.connect.Source;
+import dev.reprise.connect.FolderUrl;
 import dev.reprise.store.Unavailable;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.AccessDeniedException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,7 +95,8 @@ class BucketInputTest {
                   throw new IOException("it has no footer");
                 });
     var rows =
-        new FileChoices(_ -> refusing, "rows", null, Set.of(), Set.of(), false, false, false);
+        new FileChoices(
+            _ -> refusing, "rows", null, Set.of(), Set.of(), false, false, false, Duration.ZERO);
     try (var source = new FolderSource(bucket.open(), false, Set.of(), _ -> true, null, rows)) {
       var into = new Chunk(List::of);
       Source.Partition file = source.plan().getFirst();
@@ -101,6 +105,28 @@ class BucketInputTest {
       assertThatThrownBy(() -> source.open(file, file.start()).read(1, into))
           .hasMessageContainingAll("a in ", "it has no footer");
     }
+  }
+
+  @Test
+  void aLongIntervalLeavesTheListingToBarriers() throws Exception {
+    var rounds = new CountDownLatch(2);
+    var seldom = new AtomicInteger();
+    var quick = new RepeatedWork(rounds::countDown, 0, Duration.ZERO);
+    var slow = new RepeatedWork(seldom::incrementAndGet, 0, Duration.ofDays(100_000));
+    List.of(slow, quick).forEach(RepeatedWork::start);
+    rounds.await();
+    List.of(slow, quick).forEach(RepeatedWork::stop);
+    assertThat(seldom).hasValue(0);
+  }
+
+  @Test
+  void anEarlierLevelRefusesTheOptionsThatItsNodesLack() {
+    for (String option : List.of("every=10m", "repeats=rotated")) {
+      FolderUrl.checkKnownAt(7, "/in?follow=true&" + option);
+      assertThatThrownBy(() -> FolderUrl.checkKnownAt(6, "/in?follow=true&" + option))
+          .hasMessageContaining("level --raise 7");
+    }
+    FolderUrl.checkKnownAt(6, "/in?follow=true&repeats=new");
   }
 
   @Test

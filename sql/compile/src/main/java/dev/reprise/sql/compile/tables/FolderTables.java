@@ -9,6 +9,7 @@ import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** The connector {@code filesystem}. */
 final class FolderTables implements TableConnector {
+  private static final long LONGEST_INTERVAL_SECONDS = 999_999;
   private static final Pattern SIZE = Pattern.compile("([0-9]{1,9}) *([kmg]?)i?b?");
 
   @Override
@@ -63,13 +65,17 @@ final class FolderTables implements TableConnector {
   public String input(Table table, TableOptions options, ScriptSettings settings) {
     options.ignore("sink.", "avro.codec");
     Map<String, String> query = new TreeMap<>(Map.of("idle", TableUrls.idle(options, settings)));
-    if (options.duration("source.monitor-interval").isZero()) {
+    Duration every = options.duration("source.monitor-interval");
+    if (every.isZero()) {
       query.clear();
     } else if (isParquet(options) || !table.partitionColumns().isEmpty()) {
       throw options.refusal(
           "source.monitor-interval", "is not supported for Parquet or with PARTITIONED BY");
     } else {
       query.put("follow", "true");
+      if (every.toSeconds() > 1 && settings.follows(PlanRule.MONITOR_INTERVAL)) {
+        query.put("every", Math.min(every.toSeconds(), LONGEST_INTERVAL_SECONDS) + "s");
+      }
     }
     if (table.hasKeyedChanges()) {
       query.put("serial", "true");
