@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.InputOrder;
 import dev.reprise.connect.source.FileRange;
 import dev.reprise.engine.graph.Dataflow;
@@ -41,6 +42,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -637,6 +639,9 @@ public final class ClusterClient implements AutoCloseable {
         isNew ? PipelineCode.onNode(job.jar()) : PipelineCode.load(job.jar())) {
       if (isNew) {
         Dataflow.of(code.get(), job.parameters()).checkAsNew();
+      }
+      for (String input : FolderUrl.followed(job.inputs())) {
+        FolderUrl.checkKnownAt(overview().level(), Objects.requireNonNull(job.inputs().get(input)));
       }
       Set<String> awaited = InputOrder.awaitedAmong(job.inputs());
       var here = new Connectors(job.name(), Connectors.class.getClassLoader());
