@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -166,6 +167,26 @@ final class FolderLister {
       }
     }
     return false;
+  }
+
+  /**
+   * The files beside one of a directory's, that pass a test of their names and were born after it.
+   */
+  Map<String, Entry> youngerBeside(String name, Predicate<String> wanted) throws IOException {
+    Path file = requireNonNull(root).resolve(name);
+    var born = (FileTime) Files.getAttribute(file, birth);
+    Map<String, Entry> found = new TreeMap<>();
+    try (var beside = Files.newDirectoryStream(requireNonNull(file.getParent()))) {
+      for (Path other : beside) {
+        if (wanted.test(String.valueOf(other.getFileName()))) {
+          var stat = Files.readAttributes(other, ATTRIBUTES + birth, NOFOLLOW_LINKS);
+          if (is("isRegularFile", stat) && born.compareTo((FileTime) stat.get(birth)) < 0) {
+            found.put(root.relativize(other).toString(), entry(stat, null));
+          }
+        }
+      }
+    }
+    return found;
   }
 
   /** Whether two names are one file, and not files of two devices that have the same inode. */

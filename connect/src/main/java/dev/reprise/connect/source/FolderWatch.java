@@ -409,6 +409,7 @@ final class FolderWatch {
       rotated.adoptUndone(owns, listing);
       new OwedFiles(source, listing, open).check(seen, owns, answers);
     }
+    rotated.checkNoneWasMissed(listing);
     if (round == 1) {
       formerNames.recall(listing);
     }

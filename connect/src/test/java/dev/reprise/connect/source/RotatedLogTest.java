@@ -10,6 +10,7 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,27 @@ class RotatedLogTest {
       assertThat(stop).contains("app.log", "was deleted");
       run.url += "&" + stop.replaceFirst(".*(lost=\\S+).*", "$1");
       assertThat(run.start(1).readAll().commit().committed).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', true", "_old/, true", "'', false"})
+  void oneThatNoTaskSawStopsTheInput(String archive, boolean wanted) throws IOException {
+    Files.writeString(in.resolve("app.log.7"), "older than the input\n");
+    try (var run = follow("1\n", "rotated")) {
+      FileClock.deleteOnceOlder(Files.createFile(in.resolve(".tick")));
+      rotate(archive + "app.log.2", "2\n");
+      Files.writeString(in.resolve("app.log.lock"), "no log\n");
+      rotate(archive + "app.log.1", "3\n");
+      assertThatThrownBy(run::readAll).hasMessageContaining("app.log.1");
+      assertThatThrownBy(run.start(2)::readAll).hasMessageContaining("lost=");
+      if (wanted) {
+        Files.move(in.resolve(archive + "app.log.1"), in.resolve("missed.log"));
+      } else {
+        run.url += "&lost=app.log.1";
+      }
+      assertThat(run.start(1).readAll().commit().committed)
+          .containsExactlyInAnyOrderElementsOf(wanted ? List.of("1", "2", "3") : List.of("1", "3"));
     }
   }
 
