@@ -1,4 +1,4 @@
-# An overwritten file passes for one that grew (open)
+# An overwritten file passes for one that grew
 
 **Found by** the independent check of `admitted/`, by a model.
 
@@ -29,3 +29,7 @@ The kernel merges an event only with the one just before it. With watches on bot
 So the first and the last still look alike, and the last is how many programs write a log. A pipeline that is stopped, or a writer on another machine, gives no events at all.
 
 The rest was only reasoned. A truncation may give the file other blocks, but so does an append on a file system that copies on write. A lease would hold the writer's `open`, but only while the reader lives, and it does not show whether the file will be cut. A notice would have to come at every append, so there is no silence to end.
+
+## Release 0.7.0
+
+A feed now [declares](../declared-feeds.md) whether its files are batches or logs, and a file in doubt asks.

@@ -21,3 +21,7 @@ A model that did not write the above tried to refute it, by reading the code. It
 No trait of the copy can help, since a producer may make its second batch by `CopyObject` too. The two histories are then the same requests until T, so versions, notifications and access logs are the same as well. Holding the copy until its original goes starves a feed that has no cleaner.
 
 The deletion is the first evidence, and it is used, also across a restart. The notice leaves `status` at the next restart, and then only the node's log has it.
+
+## Release 0.7.0
+
+A feed now [declares](../declared-feeds.md) whether its files are batches or logs, and a file in doubt asks.

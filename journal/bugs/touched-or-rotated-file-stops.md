@@ -15,3 +15,7 @@ A reader sees only what a folder holds when it looks. If two histories leave the
 **What was tried on paper.** Taking growth after a touch for an append is wrong for the slow copy. The kernel's notices would tell some of these apart, but not while the pipeline is stopped, on NFS or on S3.
 
 **Test.** The cases `touched-file-asks.sh` and `rotated-log-stops.sh`, which are expected to fail.
+
+## Release 0.7.0
+
+A feed now [declares](../declared-feeds.md) whether its files are batches or logs, and a file in doubt asks.
