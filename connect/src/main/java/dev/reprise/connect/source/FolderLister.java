@@ -174,17 +174,20 @@ final class FolderLister {
    */
   Map<String, Entry> youngerBeside(String name, Predicate<String> wanted) throws IOException {
     Path file = requireNonNull(root).resolve(name);
-    var born = (FileTime) Files.getAttribute(file, birth);
     Map<String, Entry> found = new TreeMap<>();
     try (var beside = Files.newDirectoryStream(requireNonNull(file.getParent()))) {
+      var born = (FileTime) Files.getAttribute(file, birth);
       for (Path other : beside) {
         if (wanted.test(String.valueOf(other.getFileName()))) {
           var stat = Files.readAttributes(other, ATTRIBUTES + birth, NOFOLLOW_LINKS);
-          if (is("isRegularFile", stat) && born.compareTo((FileTime) stat.get(birth)) < 0) {
+          if (is("isRegularFile", stat)
+              && born.compareTo((FileTime) requireNonNull(stat.get(birth))) < 0) {
             found.put(root.relativize(other).toString(), entry(stat, null));
           }
         }
       }
+    } catch (NoSuchFileException _) {
+      // One has just been compressed or deleted, and what was found by then still holds.
     }
     return found;
   }
