@@ -34,6 +34,7 @@ public abstract class Outside {
   private Map<String, String> environment = Map.of();
   private @Nullable ZoneId zone;
   private @Nullable Locale locale;
+  private long stoppedMillis;
   private boolean oldRules;
   private boolean oldValues;
 
@@ -76,6 +77,7 @@ public abstract class Outside {
   public final void begin(LogHeader header) {
     origin = Objects.requireNonNullElse(header.origin(), UNRECORDED);
     environment = header.environment();
+    stoppedMillis = header.stoppedMillis();
     oldRules = header.hasOldRules();
     oldValues = !header.follows(Rule.STORED_VALUES);
     randomByEvent = header.follows(Rule.RANDOM_BY_EVENT);
@@ -84,6 +86,12 @@ public abstract class Outside {
     zone = null;
     locale = null;
     draws = null;
+  }
+
+  /** {@link LogHeader#stoppedMillis} for the task that this thread runs, or else 0. */
+  public static long stoppedMillis() {
+    Outside outside = CURRENT.get();
+    return outside == null ? 0 : outside.stoppedMillis;
   }
 
   /** Adds a listener for each random value and its origin. It must precede the first value. */

@@ -165,7 +165,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
         Long.MIN_VALUE,
         positions,
         Set.of(),
-        Map.of(),
+        Map.of(LogHeader.STOPPED, Long.toString(stepper.outside.stoppedMillis)),
         stepper.outside.origin(),
         LogHeader.RULES);
   }

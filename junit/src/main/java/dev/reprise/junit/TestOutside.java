@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 final class TestOutside {
   final Answers answers = new Answers();
   long clock = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
+  long stoppedMillis;
   private SplittableRandom seeds = new SplittableRandom(0);
 
   TestOutside seeded(long seed) {

@@ -147,6 +147,17 @@ public final class TestPipeline implements AutoCloseable {
   }
 
   /**
+   * Moves the clock on as if the pipeline were stopped for that long. Clock timers fall due, but a
+   * script's state does not age.
+   */
+  public TestPipeline stopFor(Duration time) {
+    run();
+    outside.stoppedMillis += time.toMillis();
+    outside.clock += time.toMillis();
+    return run();
+  }
+
+  /**
    * Handles all that is queued, and carries on with other code on the same state, as {@code reprise
    * upgrade} does.
    *

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param pedigree has the token of the attempt, for the names of its parts
  * @param level the feature level, whose formats and rules all of the attempt's tasks keep to
  * @param cautious whether it follows an attempt that was swamped by slow records
+ * @param stoppedMillis how far the {@code RunningClock} is behind the wall clock
  */
 public record Assignment(
     Submission submission,
@@ -37,7 +38,8 @@ public record Assignment(
     boolean carriesOn,
     Pedigree pedigree,
     int level,
-    boolean cautious) {
+    boolean cautious,
+    long stoppedMillis) {
 
   /** One of a version that has not committed. */
   public Assignment(
@@ -63,7 +65,8 @@ public record Assignment(
         false,
         Pedigree.NONE,
         FeatureLevel.Supported.BY_THIS_RELEASE.newest(),
-        false);
+        false,
+        0);
   }
 
   /** One that starts from snapshots that the attempt before took with the same plan, or none. */
@@ -113,6 +116,7 @@ public record Assignment(
         carriesOn,
         pedigree,
         level,
-        cautious);
+        cautious,
+        stoppedMillis);
   }
 }

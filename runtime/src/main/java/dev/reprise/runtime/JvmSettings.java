@@ -22,6 +22,9 @@ public final class JvmSettings {
     Map<String, String> environment = withFolders(current(), assignment.submission());
     environment.put(
         LogHeader.CLASSES, "" + assignment.tasks().stream().min(Integer::compare).orElse(0));
+    if (assignment.stoppedMillis() != 0) {
+      environment.put(LogHeader.STOPPED, Long.toString(assignment.stoppedMillis()));
+    }
     return environment;
   }
 

@@ -468,7 +468,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         idleUpTo,
                         ledger.join().orElse(null),
                         coordinator,
-                        shortRows))
+                        shortRows,
+                        null))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     owner.epochs.passed(ended);

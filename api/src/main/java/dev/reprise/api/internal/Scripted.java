@@ -1,5 +1,6 @@
 package dev.reprise.api.internal;
 
+import dev.reprise.api.KeyState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,11 @@ public interface Scripted {
       List<String> functions,
       List<String> updateFunctions,
       boolean byKey) {}
+
+  /** Asks a key's {@link Stops}. A node of release 0.6.0 has neither that nor this method. */
+  static long stoppedMillis(KeyState<?> state) {
+    return ((Stops) state).stoppedMillis();
+  }
 
   List<Part> parts();
 

@@ -54,6 +54,14 @@ public record LogHeader(
   /** In the environment of a trial, the version of the rules that production ran by. */
   public static final String RECORDED_RULES = "recorded-rules";
 
+  /** In the environment, {@link #stoppedMillis} unless that is 0. */
+  public static final String STOPPED = "stopped-millis";
+
+  /** How far the clock by which a script's state expires is behind the recorded one. */
+  public long stoppedMillis() {
+    return Long.parseLong(environment.getOrDefault(STOPPED, "0"));
+  }
+
   /** Whether an output of text goes to a folder, where a record can't have a line feed. */
   public boolean writesFiles(String output) {
     return List.of(environment.getOrDefault(FOLDERS, "").split(",", -1)).contains(output);
@@ -69,8 +77,13 @@ public record LogHeader(
    * with production's, so it is stored as that was.
    */
   public boolean storesBy(Rule rule) {
+    return rule.isIn(recordedRules());
+  }
+
+  /** The version of the rules that production ran by, even if this is a trial's. */
+  public int recordedRules() {
     String recorded = environment.get(RECORDED_RULES);
-    return rule.isIn(recorded == null ? rules : Integer.parseInt(recorded));
+    return recorded == null ? rules : Integer.parseInt(recorded);
   }
 
   public boolean follows(Rule rule) {

@@ -25,6 +25,7 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.QuotedRecords;
+import dev.reprise.store.manifest.RunningClock;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
@@ -110,6 +111,9 @@ final class Attempt {
   private final String pipeline;
   private final Seating seating;
   private final Liveness liveness;
+  private final int level;
+  private final RunningClock clock;
+  private final Freezes freezes;
   final WorkMeter meter;
   private final Map<Member, Node> nodes = new LinkedHashMap<>();
   private final PendingCaptures captures;
@@ -207,7 +211,14 @@ final class Attempt {
                 .anyMatch(it ->
                     it.request().equals(version.request())
                         && history.committedAttempt() >= it.firstAttempt());
-    int level = context.level.get();
+    level = context.level.get();
+    clock = RunningClock.resumed(history.snapshots(), context.env.wallMillis(), level);
+    freezes =
+        new Freezes(
+            context.env.wallMillis(),
+            context.now(),
+            openEpoch,
+            version.submission().longestEpochMillis());
     for (Member member : members) {
       nodes.put(member, new Node());
       captures.heard(number, member, members.size());
@@ -230,7 +241,8 @@ final class Attempt {
               carriesOn,
               history.pedigree(),
               level,
-              cautious);
+              cautious,
+              clock.stoppedMillis());
       context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, seating));
     }
   }
@@ -363,18 +375,29 @@ final class Attempt {
     if (barrier == null
         || barrier.epoch() != history.lastEpoch() + 1
         || !history.mayCommit(number)
-        || nodes.values().stream().anyMatch(node -> node.checkpoint == null)) {
+        || nodes.values().stream().anyMatch(node -> node.checkpoint == null)
+        || agedWhileFrozen(history)) {
       return null;
     }
     List<String> order = version.plan().operators().stream().map(Plan.Operator::name).toList();
     List<TaskSnapshot> snapshots =
         checkpoints()
             .map(task -> task.sharedAmong(Sink.Part.SHARES_A_NODE * nodes.size()))
+            .map(task -> clock.noteIn(task, context.env.wallMillis(), level))
             .sorted(
                 Comparator.comparingInt((TaskSnapshot task) -> order.indexOf(task.operator()))
                     .thenComparingInt(TaskSnapshot::index))
             .toList();
     return new Entry.EpochCommitted(number, barrier.epoch(), closedStartWall, snapshots);
+  }
+
+  private boolean agedWhileFrozen(History history) {
+    return freezes.spoil(context.env.wallMillis(), context.now(), openEpoch, history.lastEpoch())
+        && Stream.concat(
+                history.snapshots().stream(),
+                nodes.values().stream()
+                    .flatMap(it -> Stream.ofNullable(it.checkpoint).flatMap(List::stream)))
+            .anyMatch(it -> RunningClock.countsFor(it, level));
   }
 
   private Stream<TaskSnapshot> checkpoints() {
@@ -419,6 +442,8 @@ final class Attempt {
       close(Outcome.ended("the pipeline ended"));
     } else if (!history.mayCommit(number)) {
       close(Outcome.ended("it was upgraded"));
+    } else if (agedWhileFrozen(history)) {
+      close(Outcome.ended("its leader was frozen, and that time must not age its state"));
     } else if (history.stopped() && (phase == Phase.DEPLOYING || context.now() >= stopBy)) {
       close(Outcome.ended(STOPPED));
     } else if (finishing > history.lastEpoch() && context.now() >= finishBy) {

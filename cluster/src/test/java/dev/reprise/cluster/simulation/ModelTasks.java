@@ -431,6 +431,7 @@ final class ModelTasks implements Deployment {
         isSource(task) || !owedResults ? null : epoch,
         null,
         isSource(task) && task.index() == 0 ? coordinatorState(epoch, assignment.attempt()) : null,
+        null,
         null);
   }
 

@@ -143,6 +143,7 @@ final class Followers implements AutoCloseable {
                     null,
                     null,
                     null,
+                    null,
                     null))
             .toList();
     return this;
@@ -329,6 +330,7 @@ final class Followers implements AutoCloseable {
                 null,
                 null,
                 intake.snapshotLedger(epoch).join().orElseThrow(),
+                null,
                 null,
                 null);
         closed = output;

@@ -5,6 +5,7 @@ import static dev.reprise.state.KeyedState.NO_WAKE;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.StateField;
+import dev.reprise.api.internal.Stops;
 import dev.reprise.api.internal.ValueCopier;
 import dev.reprise.data.batch.RowCodec;
 import dev.reprise.data.batch.Rows;
@@ -13,6 +14,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Rule;
+import dev.reprise.effects.Outside;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
@@ -35,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * record that waits for its time, the removal of expired state from a key that gets no more events,
  * and the end of input.
  */
-public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S>, ValueCopier<S> {
+public final class FieldsLogic<K, T, S, R>
+    implements KeyedLogic, KeyState<S>, ValueCopier<S>, Stops {
   /** How many times in one lifetime a quiet key is swept, at most. */
   private static final int SWEEPS = 16;
 
@@ -478,6 +481,11 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S>, V
   @Override
   public S copy(S original) {
     return ValueState.copy(original, stateCodec);
+  }
+
+  @Override
+  public long stoppedMillis() {
+    return Outside.stoppedMillis();
   }
 
   @Override

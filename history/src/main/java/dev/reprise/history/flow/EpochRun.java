@@ -66,6 +66,7 @@ record EpochRun(
             idleUpTo,
             null,
             null,
+            null,
             null));
   }
 

@@ -31,6 +31,7 @@ import dev.reprise.runtime.exchange.KeyedDriver;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.RunningClock;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -620,6 +621,8 @@ final class KeyedRun extends TaskRun {
   @Override
   CompletableFuture<TaskSnapshot> snapshot(Capture last) {
     long watermark = task().recordedWatermark();
+    LogHeader header = player().opening.header();
+    var clock = new RunningClock(header.stoppedMillis());
     CompletableFuture<List<Run>> runs = state().snapshot(epoch());
     return (clockTimers == null ? runs : clockTimers.snapshot(epoch(), runs))
         .thenApply(it ->
@@ -632,7 +635,8 @@ final class KeyedRun extends TaskRun {
                 List.of(),
                 0,
                 0,
-                false));
+                false))
+        .thenApply(it -> clock.noteIn(it, last.epoch().commitMillis(), header.recordedRules()));
   }
 
   @Override

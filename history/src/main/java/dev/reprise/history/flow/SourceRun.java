@@ -321,6 +321,7 @@ final class SourceRun extends TaskRun {
             null,
             was.ledger(),
             was.coordinator(),
+            null,
             null));
   }
 

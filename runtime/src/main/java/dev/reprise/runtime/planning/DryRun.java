@@ -117,7 +117,8 @@ public final class DryRun {
         new FutureTask<>(
             () -> new DryRun(code.confined(), code.parameters(), samples, withKeys, older));
     // This thread takes the turn, since the other may never end. The test kit's logs have no zone.
-    try (var _ = header.environment().isEmpty() ? null : new RecordedDefaults(header).enter()) {
+    try (var _ =
+        header.environment().containsKey("zone") ? new RecordedDefaults(header).enter() : null) {
       Thread.ofPlatform().daemon().name("dry run").start(run);
       DryRun done = run.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
       // Code that caught a refusal has gone on in a way that it would not in production.

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinator the state of a source's coordinator, in its first task
  * @param shortRows those that a source has filled up. The first task counts those of its operator's
  *     earlier attempts too
+ * @param runningMillis what the {@link RunningClock} said, if the task has clock timers
  */
 public record TaskSnapshot(
     String operator,
@@ -51,7 +52,8 @@ public record TaskSnapshot(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long idleUpTo,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LedgerSnapshot ledger,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CoordinatorState coordinator,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShortRows shortRows) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShortRows shortRows,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long runningMillis) {
   public TaskSnapshot {
     deleted = deleted == null ? List.of() : deleted;
     readAgain = readAgain == null ? List.of() : readAgain;
@@ -71,7 +73,7 @@ public record TaskSnapshot(
       boolean drained) {
     this(
         operator, index, watermark, positions, runs, staged, events, late, drained, null, null,
-        null, 0, null, null, null, null, null);
+        null, 0, null, null, null, null, null, null);
   }
 
   @Override
@@ -118,7 +120,8 @@ public record TaskSnapshot(
         idleUpTo,
         ledger,
         coordinator,
-        shortRows);
+        shortRows,
+        runningMillis);
   }
 
   /** The same, with its staged output in one of so many shares. */
@@ -145,7 +148,31 @@ public record TaskSnapshot(
         idleUpTo,
         ledger,
         coordinator,
-        shortRows);
+        shortRows,
+        runningMillis);
+  }
+
+  TaskSnapshot withRunningMillis(long millis) {
+    return new TaskSnapshot(
+        operator,
+        index,
+        watermark,
+        positions,
+        runs,
+        staged,
+        events,
+        late,
+        drained,
+        deleted,
+        readAgain,
+        lastWatermark,
+        droppedTimers,
+        forgotten,
+        idleUpTo,
+        ledger,
+        coordinator,
+        shortRows,
+        millis);
   }
 
   public TaskSnapshot withRuns(List<Run> others) {
@@ -167,7 +194,8 @@ public record TaskSnapshot(
         idleUpTo,
         ledger,
         coordinator,
-        shortRows);
+        shortRows,
+        runningMillis);
   }
 
   /** The same state in copies of its objects, as of an epoch in which the task did nothing. */
@@ -190,7 +218,8 @@ public record TaskSnapshot(
         null,
         ledger == null ? null : ledger.in(copy),
         coordinator,
-        null);
+        null,
+        runningMillis);
   }
 
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */

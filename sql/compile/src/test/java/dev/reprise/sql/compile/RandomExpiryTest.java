@@ -33,6 +33,9 @@ class RandomExpiryTest {
       var rows = new RecurringRows(new Random(seed), script.query());
       for (int second = 0; second < 6 * LIFETIME_SECONDS; second++) {
         rows.send(second, List.of(expiring, lasting));
+        if (second < 60 && second % 20 == seed % 20) {
+          expiring.stopFor(Duration.ofMillis(new Random(second).nextInt(60_000)));
+        }
         expiring.advanceClock(Duration.ofSeconds(1));
         lasting.advanceClock(Duration.ofSeconds(1));
         assertThat(table(expiring, 0))

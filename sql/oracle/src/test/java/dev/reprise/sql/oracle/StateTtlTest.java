@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Holds each operator's expiry to a model. Flink can't be asked, since it goes by the real clock.
+ * Holds each operator's expiry to a model, which knows nothing of the stops between rows. Flink
+ * can't be asked, since it goes by the real clock.
  */
 @Tag("slow")
 class StateTtlTest {
@@ -287,6 +288,7 @@ class StateTtlTest {
         second += wait;
         var row = new Sent(second, random.nextInt(3), n);
         sent.add(row);
+        test.stopFor(Duration.ofSeconds(n % 10 == 0 ? n : 0));
         test.advanceClock(Duration.ofSeconds(wait)).sendLines("t", row.k + "," + n + "\n");
         model
             .apply(sent.stream().filter(it -> it.k == row.k).toList())

@@ -4,18 +4,12 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.RowKind;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** GROUP BY with no window: each key's result is replaced whenever it changes. */
 public final class GroupAggregate {
-  /** A node of release 0.5.0 runs later scripts too, but checks nothing at a barrier. */
-  private static final boolean BARRIERS_CHECK =
-      Arrays.stream(Scripted.class.getMethods())
-          .anyMatch(it -> it.getName().equals("settledAtBarriers"));
-
   private GroupAggregate() {}
 
   /** Makes a result, or null to leave that change out. It must not leave out an UPDATE_AFTER. */
@@ -78,7 +72,7 @@ public final class GroupAggregate {
           A totals = state.get();
           if (totals == null || isFit.test(totals)) {
             state.cancelWake();
-          } else if (BARRIERS_CHECK) {
+          } else if (NodeAbilities.CHECKS_AT_BARRIERS) {
             state.wakeAt(Scripted.UNSETTLED);
           } else {
             throw new IllegalArgumentException(failure);

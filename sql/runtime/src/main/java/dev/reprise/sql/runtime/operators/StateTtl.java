@@ -5,6 +5,7 @@ import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.Dates;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +51,13 @@ public record StateTtl(long millis, long step) {
     return dated ? new StateTtl(millis, Math.max(1, millis / RENEWALS)) : this;
   }
 
-  /** The time by expiry's clock. */
+  /** The time by expiry's clock, which leaves out stops. Timers go by the wall clock. */
   static long now(KeyState<?> state) {
     return System.currentTimeMillis() - stoppedMillis(state);
   }
 
   private static long stoppedMillis(KeyState<?> state) {
-    return 0;
+    return NodeAbilities.KNOWS_STOPS ? Scripted.stoppedMillis(state) : 0;
   }
 
   long deadline(long written) {

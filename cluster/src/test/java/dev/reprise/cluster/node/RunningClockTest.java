@@ -1,0 +1,48 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.client.Upgrade;
+import dev.reprise.cluster.pipelines.Aging;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RunningClockTest {
+  private static final long DOWN_MILLIS = 700;
+
+  @Test
+  void itLeavesOutEachTimeThatTheStateLayUnused(@TempDir Path dir) throws Exception {
+    try (var cluster = new TestCluster(dir, 1)) {
+      long begun = System.currentTimeMillis();
+      var words = new FollowedWords(cluster, cluster.jar(Aging.class), 100, 1_000_000);
+      cluster.client.submit(words.job("words", 2));
+      eventually(() -> cluster.output("words").size() == words.records());
+      assertThat(stopped(cluster, "words")).isZero();
+
+      cluster.stop(cluster.nodes.getFirst().member().address());
+      Thread.sleep(DOWN_MILLIS);
+      cluster.addNode();
+      words.append();
+      eventually(() -> cluster.output("words").size() == words.records());
+      long first = stopped(cluster, "words");
+      assertThat(first).isBetween(DOWN_MILLIS, System.currentTimeMillis() - begun);
+
+      cluster.client.cancel("words");
+      Thread.sleep(DOWN_MILLIS);
+      words.append();
+      var outputs = Map.of("counts", cluster.outputFolder("second").toString());
+      cluster.client.fork("words", "second", Upgrade.of(null, Map.of(), outputs));
+      eventually(() -> !cluster.output("second").isEmpty());
+      assertThat(stopped(cluster, "second"))
+          .isBetween(first + DOWN_MILLIS, System.currentTimeMillis() - begun);
+    }
+  }
+
+  private static long stopped(TestCluster cluster, String name) throws IOException {
+    return cluster.output(name).stream().mapToLong(Long::parseLong).max().orElseThrow();
+  }
+}

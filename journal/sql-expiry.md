@@ -1,0 +1,28 @@
+# SQL's expiry
+
+## The problem
+
+Each operator timed its own copy of a row. Four mechanisms kept the copies in step: sending a result again, a weight of 0, a `DISTINCT`'s repeats, and a second flow. Eight bugs came from their gaps, and two were open in 0.6.0.
+`RandomExpiryTest` runs random queries with and without a lifetime, on rows that all keep coming. On 0.6.0, 17 of the 38 queries of its first 40 seeds that compiled gave a wrong answer.
+
+## The rule
+
+A row's time of writing is set once and travels with it, and every copy's deadline follows from that time. `StateTtl` states the rest.
+
+| Question | Options | Choice |
+|---|---|---|
+| How do dates travel? | A record around the row, or one more field beside its columns | The field, so that a trace shows the columns as before. Rows get it only on their way from one expiring operator to another. Stored rows never have it. |
+| Which of several equal rows does a renewal keep? | All, the oldest, or the one with the deadline that it replaces | The last. With the others, a row that keeps coming keeps its expired twins alive, and a twin that returns is there twice. |
+| What is a pair's deadline? | The later of its rows', or the earlier | The earlier says when a row may return, and moves far less often. Alone it would lose results: an order that was paid after 20 of 24 hours could not be shipped after 30. So a copy is also kept for a lifetime from when it came, which makes a long queue harmless too. |
+| What does a renewal do that finds nothing? | Count as a new row, nothing, or bring the row back quietly | It brings the row back where that is exact, and otherwise does nothing. |
+| How coarse are deadlines? | An eighth of the lifetime everywhere, or only where they travel | Only there. A lone deduplication for 24 hours should not last for 27. |
+
+**A wrong guess.** At first a renewal that found nothing counted as a new row. Random queries that 0.6.0 compiled were upgraded in mid-run, and 3 of 30 then gave a row twice: the renewals met state that 0.6.0 had failed to renew.
+
+## Stops
+
+Expiry's clock is the wall clock less a number that is fixed for each attempt. The leader notes the time in each snapshot that has clock timers, and derives the next attempt's number from the snapshots that it starts from. So one rule covers a stop, a crash loop, a step back, a fork and a restore. The number is in each log's header.
+
+- **A number for each task** would need no message, but an operator that an upgrade adds has no snapshot, and its dates must agree with the others'.
+- **Timers on that clock** would spare each key one needless visit after a stop. But production, trials and the test kit each fire timers, and a script must still run on nodes of 0.6.0. So a timer stays on the wall clock, and sets itself again if it is early.
+- **A frozen cluster** was missed at first. With all nodes suspended for 20 s, the attempt carried on and its state expired. The leader now ends such an attempt without a commit.

@@ -1,0 +1,43 @@
+package dev.reprise.store.manifest;
+
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The clock by which a script's state expires. It runs only while the pipeline does, so each
+ * attempt carries on from the time of the snapshots that it starts from, however old those are.
+ *
+ * @param stoppedMillis how far it is behind the wall clock, throughout one attempt
+ */
+public record RunningClock(long stoppedMillis) {
+  /** Below this feature level no snapshot may have its time, so it is the wall clock. */
+  private static final int SINCE_LEVEL = 7;
+
+  /** The clock of an attempt that starts now. */
+  public static RunningClock resumed(List<TaskSnapshot> from, long wallMillis, int level) {
+    long last =
+        from.stream()
+            .filter(it -> countsFor(it, level))
+            .mapToLong(it -> Objects.requireNonNullElseGet(it.runningMillis(), () -> written(it)))
+            .max()
+            .orElse(0);
+    return new RunningClock(last == 0 ? 0 : wallMillis - last);
+  }
+
+  /** A snapshot with no time of its own was taken by the wall clock, after its newest run. */
+  private static long written(TaskSnapshot snapshot) {
+    return snapshot.runs().stream().mapToLong(Run::writtenMillis).max().orElse(0);
+  }
+
+  /** Whether a snapshot may have state that goes by it. State that expires has a clock timer. */
+  public static boolean countsFor(TaskSnapshot snapshot, int level) {
+    return level >= SINCE_LEVEL && snapshot.runs().stream().anyMatch(Run::alarms);
+  }
+
+  /** Notes the time in a snapshot that was taken by then, if it needs one. */
+  public TaskSnapshot noteIn(TaskSnapshot snapshot, long wallMillis, int level) {
+    return countsFor(snapshot, level)
+        ? snapshot.withRunningMillis(wallMillis - stoppedMillis)
+        : snapshot;
+  }
+}
