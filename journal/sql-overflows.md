@@ -14,9 +14,9 @@
 
 - The generated code is the same at both plan versions, but for one argument. `Overflow.SILENT` wraps, and `new Overflow("INT at line 3, column 8")` stops.
 - A sum that may wrap its `long` counts the carries in a second `long`. Such counts add up when panes merge, and start at 0 for the state of plan version 1, so that state carries on. A sum that had already wrapped stays wrong.
-- `GROUP BY` gives a result after each retraction. While its sum is out of range it shows the last value that was in range, and sets the timer that a subquery with several rows sets. A barrier follows whole updates, so a timer that is still set there is a real overflow.
+- `GROUP BY` gives a result after each retraction. While its sum is out of range it shows the last value that was in range, and sets the timer that a subquery with several rows sets. A barrier follows whole updates, so a timer that is still set there is a real overflow. If the next step casts the sum in every row, as for an output's column, the range is that of the cast.
 - A value that is cast only to be sought, in a map or a lookup, is NULL if it does not fit, since nothing can equal it.
 
-**What it does not do.** An expression over a changing sum, such as the cast to a narrower output column, sees the sum between a retraction and its insertion, and stops if that value does not fit. A division by such a sum has always stopped at a passing zero. Deferring those would need state in steps that have none.
+**What it does not do.** Any other expression over a changing sum, such as `SUM(n) * 100` or a cast after `HAVING`, sees the sum between a retraction and its insertion, and stops if that value does not fit. A division by such a sum has always stopped at a passing zero. Deferring those would need state in steps that have none.
 
 **Wrong guess.** Calcite was suspected of folding constants by its own rules. Its simplifier is off and casts of literals are kept as calls, so none of the cases in `overflows.sql` was folded.

@@ -254,6 +254,11 @@ final class Translator implements Translation {
   }
 
   @Override
+  public @Nullable PlanStep consumer() {
+    return underWay.stream().skip(1).findFirst().map(Frame::step).orElse(null);
+  }
+
+  @Override
   public void settleAtBarriers(String operator, String failure) {
     settledAtBarriers.add("Map.entry(%s, %s)".formatted(operator, failure));
   }

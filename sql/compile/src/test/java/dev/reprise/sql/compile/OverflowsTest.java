@@ -208,6 +208,28 @@ class OverflowsTest {
   }
 
   @Test
+  void soMayOneThatIsFittedToItsColumn() {
+    SqlScript script =
+        SqlScript.of(
+            "CREATE TABLE t (id INT, v DECIMAL(3, 1)) %s; SELECT CAST(SUM(v) AS DECIMAL(3, 1)) FROM (SELECT id, LAST_VALUE(v) AS v FROM t GROUP BY id)"
+                .formatted(in("csv")));
+    assertThat(run(script, "1,90\n2,-90\n3,90\n2,-85.5")).containsExactly("94.5");
+    assertThat(run(script, "1,90\n2,-90\n3,90\n2,-80")).containsExactly(STOPS);
+  }
+
+  @Test
+  void aSumThatHasOverflowedCanBeWidenedWithItsState() {
+    String text = "CREATE TABLE t (v INT) %s; SELECT SUM(v) FROM t".formatted(in("csv"));
+    try (var test = TestPipeline.of(SqlScript.of(text)).sendLines("t", "2000000000").run()) {
+      test.keepState("result-group")
+          .upgrade(SqlScript.of(text.replace("(v)", "(CAST(v AS BIGINT))")));
+      assertThat(test.sendLines("t", "2000000000").lines("result"))
+          .last()
+          .isEqualTo("+I[4000000000]");
+    }
+  }
+
+  @Test
   void theFirstPlanVersionWrapsAndItsStateCarriesOn() {
     String text =
         "CREATE TABLE t (id INT, v BIGINT) %s; SELECT SUM(v) FROM (SELECT id, LAST_VALUE(v) AS v FROM t GROUP BY id)"

@@ -11,6 +11,7 @@ import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the translation of one step can call on. The generated class imports java.util, java.math,
@@ -32,6 +33,11 @@ public interface Translation {
 
   /** A flow's changes as plain rows, for a consumer in which nothing expires. */
   RowFlow undated(RowFlow flow);
+
+  /**
+   * The first step to ask for the rows of the one that is being translated, or null for an output.
+   */
+  @Nullable PlanStep consumer();
 
   /** Adds an entry to {@code Scripted.settledAtBarriers}. Both arguments are Java code. */
   void settleAtBarriers(String operator, String failure);

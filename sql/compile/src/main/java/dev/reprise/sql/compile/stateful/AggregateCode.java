@@ -7,7 +7,10 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.apache.calcite.rel.type.RelDataType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A generated {@code Aggregator}.
@@ -26,12 +29,16 @@ record AggregateCode(
   /** {@code retracts} says whether rows may be taken out of the totals again. */
   static AggregateCode of(
       Translation t, RowFlow input, List<PlanStep.Call> calls, boolean retracts) {
-    return of(t, input, calls, retracts, false);
+    return of(t, input, calls, retracts, _ -> null);
   }
 
-  /** For GROUP BY, which makes a result after each row. */
-  static AggregateCode ofEachChange(Translation t, RowFlow input, List<PlanStep.Call> calls) {
-    return of(t, input, calls, input.updates(), true);
+  /**
+   * For GROUP BY, which makes a result after each row. {@code ranges} gives the type that must hold
+   * each call's.
+   */
+  static AggregateCode ofEachChange(
+      Translation t, RowFlow input, List<PlanStep.Call> calls, IntFunction<RelDataType> ranges) {
+    return of(t, input, calls, input.updates(), ranges::apply);
   }
 
   private static AggregateCode of(
@@ -39,7 +46,7 @@ record AggregateCode(
       RowFlow input,
       List<PlanStep.Call> calls,
       boolean retracts,
-      boolean givesEachChange) {
+      IntFunction<@Nullable RelDataType> ranges) {
     TotalsCode totals = new TotalsCode(t.source());
     List<String> conditions = CountedRows.conditions(t, totals, input.row(), calls, retracts);
     List<Supplier<JavaValue>> results = new ArrayList<>();
@@ -49,7 +56,7 @@ record AggregateCode(
           call.arguments().stream().map(t.expressions(input.row().values("r"))::value).toList();
       var function =
           new AggregateFunctions(
-              t, totals, call, i + 1, arguments, conditions.get(i), retracts, givesEachChange);
+              t, totals, call, i + 1, arguments, conditions.get(i), retracts, ranges.apply(i));
       Supplier<JavaValue> result = t.source().at(call.place(), function::add);
       results.add(() -> t.source().at(call.place(), result));
     }

@@ -18,13 +18,15 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes what one aggregate function keeps, and how its result follows from that.
  *
  * @param number the call's position, which names its state
  * @param counts the Java condition under which a row counts
- * @param givesEachChange whether a result is made after each row, and so amid an update too
+ * @param range if a result is made after each row, and so amid an update too, the type that must
+ *     hold it
  */
 record AggregateFunctions(
     Translation t,
@@ -34,7 +36,7 @@ record AggregateFunctions(
     List<JavaValue> arguments,
     String counts,
     boolean retracts,
-    boolean givesEachChange) {
+    @Nullable RelDataType range) {
   /** Adds the call to the totals. Returns what makes its result, once their record is known. */
   Supplier<JavaValue> add() {
     if (call.operator() instanceof UserAggregate own) {
@@ -84,8 +86,9 @@ record AggregateFunctions(
     if (SqlTypeUtil.isApproximateNumeric(type())) {
       value = roundedSum(count, average);
     } else {
-      var sum = new SumCode(t.source(), totals, number, value(), counts, call.result().type());
-      value = average ? sum.average(count) : sum.sum(retracts && givesEachChange);
+      var sum =
+          new SumCode(t.source(), t.casts(), totals, number, value(), counts, call.result().type());
+      value = average ? sum.average(count) : sum.sum(retracts ? range : null);
     }
     return () -> {
       JavaValue result = t.casts().cast(value.get(), call.result().type());

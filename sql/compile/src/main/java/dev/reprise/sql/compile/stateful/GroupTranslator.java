@@ -13,6 +13,11 @@ import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.runtime.operators.Accumulators;
 import java.util.List;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Translates GROUP BY. One whose keys include a window's bounds gives each result only once. */
 final class GroupTranslator {
@@ -24,7 +29,9 @@ final class GroupTranslator {
     if (window != null) {
       return inWindows(t, window, step.keys(), step.calls(), step.fields());
     }
-    AggregateCode totals = AggregateCode.ofEachChange(t, input, step.calls());
+    AggregateCode totals =
+        AggregateCode.ofEachChange(
+            t, input, step.calls(), i -> range(step, step.keys().size() + i, t));
     boolean updates = input.updates() || !step.calls().isEmpty();
     List<JavaValue> keys =
         step.keys().stream()
@@ -66,6 +73,30 @@ final class GroupTranslator {
                     settlings.isEmpty() ? "" : settle(t, name, settlings)))
         .asDated(dated)
         .asUpserts(upserts && updates);
+  }
+
+  /**
+   * The type that must hold a result: the one to which the next step casts it in every row, as for
+   * an output's column, or else its own.
+   */
+  private static RelDataType range(PlanStep.Aggregate step, int column, Translation t) {
+    RelDataType own = step.fields().get(column).type();
+    if (t.consumer() instanceof PlanStep.Calc calc && calc.condition().isAlwaysTrue()) {
+      for (RexNode value : calc.values()) {
+        if (value instanceof RexCall cast
+            && cast.isA(SqlKind.CAST)
+            && Rex.column(cast.getOperands().getFirst()) == column
+            && SqlTypeUtil.isExactNumeric(cast.getType())
+            && wholeDigits(cast.getType()) < wholeDigits(own)) {
+          return cast.getType();
+        }
+      }
+    }
+    return own;
+  }
+
+  private static int wholeDigits(RelDataType number) {
+    return number.getPrecision() - number.getScale();
   }
 
   /** Has barriers check the operator. Returns the last arguments of {@code settling}. */

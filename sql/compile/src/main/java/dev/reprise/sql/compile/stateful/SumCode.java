@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SumCode(
     JavaSource source,
+    CastCode casts,
     TotalsCode totals,
     int number,
     JavaValue value,
@@ -45,12 +46,13 @@ record SumCode(
   }
 
   /**
-   * {@code amidUpdates} is whether results are made between a retraction and its insertion. A sum
-   * that is out of range there shows its last value that was not, and must be back by the barrier.
+   * {@code range} is null unless results are made between a retraction and its insertion. A sum
+   * that this type can't hold there shows its last value that it could, and must be back by the
+   * barrier.
    */
-  Supplier<JavaValue> sum(boolean amidUpdates) {
+  Supplier<JavaValue> sum(@Nullable RelDataType range) {
     Slot sum = sumSlot();
-    if (!amidUpdates || !source.follows(PlanRule.OVERFLOW_STOPS)) {
+    if (range == null || !source.follows(PlanRule.OVERFLOW_STOPS)) {
       Slot carries = carries(sum, source.bits(result) == Long.SIZE);
       add(sum);
       return () -> total(stored(sum), stored(carries));
@@ -65,13 +67,15 @@ record SumCode(
             null);
     totals.statement("var %s = %s".formatted(before, sum));
     add(sum);
-    String fits =
+    // A running decimal may have more digits than any type has.
+    JavaValue running =
         isDecimal()
-            ? "DecimalMath.fit(%s, %d, %d) != null"
-                .formatted(sum, result.getPrecision(), result.getScale())
-            : carries != null
-                ? carries + " == 0"
-                : "Overflow.fits(%s, %d)".formatted(sum, source.bits(result));
+            ? CastCode.fitted("Overflow.SILENT", JavaValue.notNull(sum.toString(), result), result)
+            : new JavaValue(sum.toString(), BIGINT);
+    String fits =
+        (carries == null ? "" : carries + " == 0 && ")
+            + source.boxed(casts.sought(running, range))
+            + " != null";
     totals.statement(
         "if (%s) %s = null; else if (%2$s == null) %2$s = %s".formatted(fits, held, before));
     totals
@@ -79,7 +83,7 @@ record SumCode(
         .add(
             new TotalsCode.Settling(
                 () -> stored(held) + " == null",
-                Overflow.complaint("a sum", source.target(result))));
+                Overflow.complaint("a sum", source.target(range))));
     return () ->
         total("(%s == null ? %s : %1$s)".formatted(stored(held), stored(sum)), stored(null));
   }

@@ -79,7 +79,7 @@ public record Overflow(@Nullable String target) {
     return !wrapped ? 0 : next < 0 ? 1 : -1;
   }
 
-  public static boolean fits(long value, int bits) {
+  private static boolean fits(long value, int bits) {
     return value >> (bits - 1) == value >> 63;
   }
 
