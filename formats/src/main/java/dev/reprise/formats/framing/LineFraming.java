@@ -81,8 +81,9 @@ final class LineFraming implements Framing {
     byte[] array = bytes.array();
     int from = bytes.from();
     droppedReturns.clear();
-    int passedOver = offset == 0 ? linesOfOptionalHeader(bytes, last) : 0;
-    for (int count = -passedOver, line = 1; count < limit && from < bytes.to(); count++, line++) {
+    OptionalHeader.Found top =
+        offset == 0 ? findOptionalHeader(bytes, last) : OptionalHeader.Found.NONE;
+    for (int count = -top.lines(), line = 1; count < limit && from < bytes.to(); count++, line++) {
       int end = endOfRow(array, from, bytes.to(), last);
       if (end == INCOMPLETE) {
         break;
@@ -91,7 +92,9 @@ final class LineFraming implements Framing {
       if (textEnd < end) {
         droppedReturns.set(line);
       }
-      if (count < 0) {
+      if (count == -1 && top.fault() != null) {
+        UnreadableLine.write(top.fault(), new Bytes(array, from, textEnd), lines);
+      } else if (count < 0) {
         lines.writeByte('\n');
       } else if (header.length > 0
           && textEnd - from >= header.length
@@ -122,9 +125,9 @@ final class LineFraming implements Framing {
   }
 
   /** It goes by the lines that the file has so far, so that no row waits for more. */
-  private int linesOfOptionalHeader(Bytes start, boolean last) {
+  private OptionalHeader.Found findOptionalHeader(Bytes start, boolean last) {
     if (optionalHeader == null) {
-      return 0;
+      return OptionalHeader.Found.NONE;
     }
     byte[] array = start.array();
     List<String> top = new ArrayList<>();
@@ -137,7 +140,7 @@ final class LineFraming implements Framing {
       top.add(new String(array, from, withoutReturn(array, from, end) - from, UTF_8));
       from = end + 1;
     }
-    return optionalHeader.linesIn(top);
+    return optionalHeader.in(top);
   }
 
   /** Only a file starts with a byte order mark. In a message, that character is safe. */

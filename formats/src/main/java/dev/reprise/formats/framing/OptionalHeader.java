@@ -6,7 +6,9 @@ import dev.reprise.formats.CsvRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the header of a CSV file that need not have one, by its table's column names. */
 record OptionalHeader(char separator, List<String> columns) {
@@ -14,31 +16,51 @@ record OptionalHeader(char separator, List<String> columns) {
   static final int MOST_LINES = 32;
 
   /**
-   * How many of a file's first lines are its header and a title above that, or 0. A line that could
-   * be a whole row is no title, and so nothing after it is at the top.
+   * A file's header.
+   *
+   * @param lines how many of the file's first lines are the header and a title above it
+   * @param fault null unless it shows that the cells are not in their columns' places
    */
-  int linesIn(List<String> top) {
+  record Found(int lines, @Nullable String fault) {
+    static final Found NONE = new Found(0, null);
+  }
+
+  /** A line that could be a whole row is no title, and so nothing after it is at the top. */
+  Found in(List<String> top) {
     var rows = new CsvRows(separator);
+    List<String> wanted = columns.stream().map(FieldSpelling::plain).toList();
     List<List<String>> above = new ArrayList<>();
     for (String line : top) {
       List<String> cells = cells(rows, line);
-      if (isHeader(cells)) {
-        int width = Math.min(cells.size(), columns.size());
-        return above.stream().allMatch(it -> isTitle(it, width)) ? above.size() + 1 : 0;
+      List<String> names =
+          cells.stream().filter(it -> !it.isEmpty()).map(FieldSpelling::plain).toList();
+      if (isHeader(names, wanted)) {
+        return above.stream().allMatch(it -> isTitle(it, names.size()))
+            ? new Found(above.size() + 1, isInPlace(cells, names.size()) ? null : misplaced())
+            : Found.NONE;
       }
       above.add(cells);
     }
-    return 0;
+    return Found.NONE;
+  }
+
+  private static boolean isHeader(List<String> names, List<String> wanted) {
+    return names.equals(wanted)
+        || (Math.min(Set.copyOf(names).size(), wanted.size()) > 1
+            && (wanted.containsAll(names) || names.containsAll(wanted)));
   }
 
   /** An old file may lack the last columns, and any line may end with the separator. */
-  private boolean isHeader(List<String> cells) {
-    int named = cells.size() - (!cells.isEmpty() && cells.getLast().isEmpty() ? 1 : 0);
-    return named >= Math.min(2, columns.size())
-        && named <= columns.size()
-        && IntStream.range(0, named)
+  private boolean isInPlace(List<String> cells, int names) {
+    return names <= columns.size()
+        && IntStream.range(0, names)
             .allMatch(
                 i -> FieldSpelling.plain(cells.get(i)).equals(FieldSpelling.plain(columns.get(i))));
+  }
+
+  private String misplaced() {
+    return "this header does not have just the columns %s in that order; a table reads cells by their position, so declare it as the file has them"
+        .formatted(String.join(", ", columns));
   }
 
   /** A spreadsheet pads a title with separators. */

@@ -78,6 +78,15 @@ class CsvLinesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b,a,c", "a,c", "Title\nn,a,b,c", "a,b,c,d", ",a,b,c"})
+  void aHeaderThatShowsMisplacedCellsStops(String top) {
+    assertThat(rows(script("a STRING, b STRING, c INT", true), top + "\nx,y,1"))
+        .singleElement()
+        .asString()
+        .startsWith("stops: this header does not have just the columns a, b, c");
+  }
+
   @Test
   void noRowIsTakenForATitle() {
     assertThat(rows(script("a STRING, b STRING", true), "x,y\na,b\nz"))
