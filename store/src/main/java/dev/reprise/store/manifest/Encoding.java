@@ -24,6 +24,8 @@ public sealed interface Encoding {
   record Delimited() implements Encoding {}
 
   /**
+   * Rows of cells.
+   *
    * @param header the first line of a file that is written, or null if files need have none
    * @param columns the names by which a header is known in a file that need have none, or null
    */

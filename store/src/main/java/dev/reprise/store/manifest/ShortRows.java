@@ -1,7 +1,6 @@
 package dev.reprise.store.manifest;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +14,11 @@ public record ShortRows(long count, String first) {
 
   /** Null if there are none. */
   public static @Nullable ShortRows in(List<TaskSnapshot> snapshots) {
-    return snapshots.stream()
-        .map(TaskSnapshot::shortRows)
-        .filter(Objects::nonNull)
-        .reduce(ShortRows::sum)
-        .orElse(null);
+    ShortRows all = null;
+    for (TaskSnapshot snapshot : snapshots) {
+      all = sum(all, snapshot.shortRows());
+    }
+    return all;
   }
 
   /** Null stands for none. */

@@ -97,7 +97,7 @@ class ReadTimesTest {
         """
         CREATE TABLE t (ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
           WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
-        SELECT COUNT(*) FROM t GROUP BY\s\
+        SELECT COUNT(*) FROM t GROUP BY
         """;
     String line = "2027-01-01 00:00:00.1234";
     String moved = "SET 'reprise.plan-version' = '2';";

@@ -37,8 +37,11 @@ record AggregateCode(
    * each call's.
    */
   static AggregateCode ofEachChange(
-      Translation t, RowFlow input, List<PlanStep.Call> calls, IntFunction<RelDataType> ranges) {
-    return of(t, input, calls, input.updates(), ranges::apply);
+      Translation t,
+      RowFlow input,
+      List<PlanStep.Call> calls,
+      IntFunction<@Nullable RelDataType> ranges) {
+    return of(t, input, calls, input.updates(), ranges);
   }
 
   private static AggregateCode of(
