@@ -57,17 +57,25 @@ final class TopicContents {
       // now.
       read(into::message, true);
     }
-    // An at-least-once output leaves no mark to say whose its messages are, and uses no
-    // transaction.
-    findForeign(batch -> !batch.isTransactional());
+    findForeign(TopicContents::isOfUnknownWriter);
     return foreign.isEmpty() ? "" : foreign.toString();
   }
 
-  /** Whether anything but Reprise has written a key, or one of these producers has written. */
+  /**
+   * An at-least-once output uses no transaction, and leaves no mark to say whose messages those
+   * are.
+   */
+  private static boolean isOfUnknownWriter(RecordBatch batch) {
+    return !batch.isTransactional();
+  }
+
+  /** Whether one of these producers has written, or anything but an exactly-once output. */
   boolean hasMessagesOfOutsidersOr(Set<Long> producers) throws IOException {
     read(_ -> {}, false);
-    if (foreign.isEmpty() && !producers.isEmpty()) {
-      findForeign(batch -> !batch.isControlBatch() && producers.contains(batch.producerId()));
+    if (foreign.isEmpty()) {
+      findForeign(batch ->
+          isOfUnknownWriter(batch)
+              || (!batch.isControlBatch() && producers.contains(batch.producerId())));
     }
     return !foreign.isEmpty();
   }
