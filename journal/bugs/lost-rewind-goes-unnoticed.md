@@ -1,14 +1,11 @@
-# A lost rewind goes unnoticed
+# A lost rewind went unnoticed
 
-**Found by** the last landing's tester of SQL and connectors, a model. It is open.
+**Found by** a tester of SQL and connectors, a model.
 
-**How it shows.** A step back deletes a wrong row, and PostgreSQL then fails over to a standby that lacks the deletion. The row is back, and the output goes on. A rollback in Iceberg does the same. Release 0.5.0 never deleted that row at all.
+**How it showed.** A step back deleted a wrong row, and PostgreSQL then failed over to a standby that lacked the deletion. The row was back, and the output went on. A rollback in Iceberg did the same.
 
-**Cause.** A rewind has its own publisher, and `ConnectorSink.refuseIfBehind` compares only the pipeline's last epoch.
+**Cause.** A rewind had its own publisher, and the check for lost epochs compared only the pipeline's.
 
-**Why it is open.** It was found minutes before the last landing closed, and no fix was written. Two were worked out from the code, and each was too large to land unchecked:
+**Fix.** A rewind is [an epoch of the pipeline](../going-back.md), so that check covers it.
 
-- Keep the `OpenRewind` note, with the rewind's epoch, until the place has a later epoch of the pipeline. That is a new stored form, and it would miss Iceberg, whose `EpochNote` for a rewind outlasts a rollback on purpose.
-- Have `EpochDelivery` give the place the first epoch after a step back, even if it is empty. The usual check would then cover both. This is the better one, but it changes the leader's publishing, and so belongs in the simulation first.
-
-**Test.** The case `lost-rewind-goes-unnoticed.sh`, which is expected to fail.
+**Test.** `GoingBackModelTest`, which fails on the old code, and `SimulationTest.aTableHoldsWhatTheSurvivingHistoryWroteOrItsOutputHasStopped`.

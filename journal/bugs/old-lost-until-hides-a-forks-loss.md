@@ -6,5 +6,8 @@
 
 **Cause.** Any `lost-until` turned `InheritedEpochs` off.
 
-**Open.** A fix that heeded only a changed value was undone with [the rest of its change](fork-stops-for-epochs-that-it-does-not-inherit.md). The last tester showed two more gaps, for which no fix was tried.
-The inherited value also [excuses the fork's own first epochs](../../faults/known/tables/inherited-lost-until-excuses-a-forks-own-epochs.sh), so a fork should drop it. And a parent that [has no epoch left in the table](../../faults/known/tables/second-fork-misses-the-loss-of-the-first.sh) is passed over.
+**What was left.** A fix that heeded only a changed value was undone with [the rest of its change](fork-stops-for-epochs-that-it-does-not-inherit.md). The inherited value also excused the fork's own first epochs, and a parent that had no epoch left in the table was passed over.
+
+**Fix.** A fork drops the option, and [stores what its table must have](../going-back.md). `lost-until` excuses no epoch that was published under that same value, which also covers the forks of 0.6.0.
+
+**Test.** `GoingBackModelTest`, half of whose pipelines start with such a URL.

@@ -1,9 +1,11 @@
-# A plain fork is refused after a second fork
+# A plain fork was refused after a second fork
 
-**Open,** with [a case](../../faults/known/tables/plain-fork-is-refused-after-a-second-fork.sh). A tester of the last fixes, a model, found it.
+**Found by** a tester of the last fixes to 0.6.0, a model.
 
-**How it shows.** One fork replaced another in a table, with a rewind. A plain fork of that one is refused, since the table "can't be put back".
+**How it showed.** One fork replaced another in a table, with a rewind. A plain fork of that one was refused, since the table "can't be put back".
 
-**Cause,** as the tester read it. The check for changes by another fork counts the first fork's mark, though the rewind undid its rows.
+**Cause.** The check for changes by another fork counted the first fork's mark, though the rewind had undone its rows.
 
-**Why it is open.** It was found minutes before the last landing, and no fix was tried.
+**Fix.** A fork stores the marks that it takes over, and its own forks inherit them.
+
+**Test.** `GoingBackModelTest` draws that sequence.

@@ -10,4 +10,4 @@
 
 **Test.** `RepairsIT.aSecondApplyWritesJustTheOutputsThatTheFirstLeft`, which failed before. There was no time for ten runs.
 
-**Not mended.** Once the repair's epoch has been collected, nothing says which outputs it had, and the repair still counts as applied to all. `faults/known/kafka/late-apply-claims-keys-that-it-does-not-write.sh` shows that. No fix was tried. A refusal would also hit a plain repeat of the first command, which the manual says does nothing, so a fix has to store the outputs.
+**Mended later.** Once the repair's epoch had been collected, nothing said which outputs it had, and the repair counted as applied to all. The epoch's `Amendment` now names them. For an epoch that has none, the command refuses. `RepairsIT.aLateApplyClaimsNoOutputThatTheFirstLeft` is the test.

@@ -12,6 +12,6 @@
 
 **What failed on the way.** Two designs were dropped on paper. A lock shared with the pipeline's writes would have served only PostgreSQL. A fence in `resume` would have missed the other ways in which a pipeline goes on.
 
-**What is left.** The tasks of an at-least-once output write without their leader, and so shut nothing out. No fix was tried. `faults/known/kafka/stalled-rewind-overwrites-an-at-least-once-output.sh` shows it, with a proxy that holds the rewind's records. A version that also paused the node and interrupted the command did not show it in two runs, and why was not traced.
+**What was left.** The tasks of an at-least-once output write without their leader, and so shut nothing out. A proxy that held the rewind's records showed that. `OpenRewind` has since been replaced: a rewind is [a committed epoch](../going-back.md), published in a transaction before those tasks start. `RewindIT.noNewerRowOvertakesARewindThatHasStalled` is now the test.
 
 **Cost.** One listing of the store for each attempt and each such output. A rewind needs room in the store for its note.

@@ -186,7 +186,18 @@ public final class ClusterClient implements AutoCloseable {
     if (change.fromEpoch() == 0 && !tables.equals(TableChoice.USUAL)) {
       throw new IllegalArgumentException("--tables and --tables-from go with --from-epoch");
     }
-    return upgrade(name, change, it -> it.withTables(tables));
+    return upgrade(name, change, false, tables);
+  }
+
+  /**
+   * Upgrades a pipeline, or takes it back.
+   *
+   * @param inputsWhole the operator's word that followed folders hold every file that a deleted
+   *     relative has read, without which no row of that one's is taken back
+   */
+  public PipelineStatus upgrade(
+      String name, Upgrade change, boolean inputsWhole, TableChoice tables) throws IOException {
+    return upgrade(name, change, it -> it.withTables(tables, inputsWhole));
   }
 
   /**
@@ -276,7 +287,8 @@ public final class ClusterClient implements AutoCloseable {
    * Forks a pipeline that may be waiting for a restore.
    *
    * @param inputsWhole the operator's word that followed folders hold every file that came since
-   *     the backup, which a fork of a pipeline that waits for a restore needs
+   *     the backup, which a fork of a pipeline that waits for a restore needs, and every file that
+   *     a deleted relative has read, without which no row of that one's is taken back
    */
   public PipelineStatus fork(
       String name, String fork, Upgrade change, boolean inputsWhole, TableChoice tables)
@@ -285,8 +297,8 @@ public final class ClusterClient implements AutoCloseable {
       throw new IllegalArgumentException("a fork needs a name of its own");
     }
     return new Upgrader(this, store, history(name), fork, change)
-        .withTables(tables)
-        .fork(inputsWhole);
+        .withTables(tables, inputsWhole)
+        .run();
   }
 
   /** Sends the record that a source is stuck at to its dead letters, and then says which it was. */
@@ -360,6 +372,7 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Has the cluster write the formats of a later release, for good. */
   public Reply.Cluster raiseLevel(int level) throws IOException {
+    OldRewinds.settle(this, store, level);
     return clusterIn(router.ask(new Request.RaiseLevel(level)));
   }
 

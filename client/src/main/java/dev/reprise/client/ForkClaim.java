@@ -33,8 +33,7 @@ final class ForkClaim {
   private static final long FORKS = 9_000;
 
   /**
-   * {@code outputs} is emptied if the fork is refused or the step back is over, since a number must
-   * not become free.
+   * {@code outputs} is emptied once its command is over, since a number must not become free.
    *
    * @param origin the pipeline that is forked, if it has no family
    */

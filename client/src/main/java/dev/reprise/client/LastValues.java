@@ -1,30 +1,23 @@
 package dev.reprise.client;
 
 import dev.reprise.api.Message;
-import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.BadLine;
-import dev.reprise.data.record.MessageLines;
 import dev.reprise.formats.OutgoingValues;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.protocol.Request;
-import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.CorrectedIds;
-import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * ones.
  */
 public final class LastValues {
-  private static final int PART_BYTES = 8 << 20;
 
   private final Store store;
   private final RepairedState repair;
@@ -101,9 +93,7 @@ public final class LastValues {
       store.delete(name);
     }
     for (Route route : routes.values()) {
-      for (StagedPart part : route.parts) {
-        store.delete(part.object().name());
-      }
+      route.writer.discard();
     }
   }
 
@@ -115,7 +105,7 @@ public final class LastValues {
                 task.withStaged(
                     routes.values().stream()
                         .filter(it -> task.index() == 0 && it.operator.equals(task.operator()))
-                        .flatMap(it -> it.parts.stream())
+                        .flatMap(it -> it.writer.parts.stream())
                         .toList()))
             .toList();
     return new Request.Origin(origin.name(), origin.plan(), staged, origin.afterEpoch());
@@ -157,17 +147,18 @@ public final class LastValues {
   private final class Route {
     final String operator;
     final Plan.Port port;
-    final List<StagedPart> parts = new ArrayList<>();
+    final PartWriter writer;
     private final int number;
     private final Consumer<Message> trial;
     private final @Nullable LimitCheck limits;
-    private final ByteWriter lines = new ByteWriter();
+
     private final List<String> ids = new ArrayList<>();
 
     Route(String operator, int number, Plan.Port port) {
       this.operator = operator;
       this.number = number;
       this.port = port;
+      writer = new PartWriter(store, repair.pipeline(), epoch, port.target(), number);
       trial = OutgoingValues.trial(port);
       String stored = surveyed.limitsOf(port.target());
       limits = stored == null ? null : new LimitCheck(port.target(), port.rows(), stored);
@@ -185,9 +176,8 @@ public final class LastValues {
       if (limits != null) {
         limits.check(message);
       }
-      MessageLines.write(MessageLines.NO_OFFSET, message, lines);
       ids.add(id);
-      if (lines.size() >= PART_BYTES) {
+      if (writer.add(message)) {
         cut();
       }
     }
@@ -199,15 +189,9 @@ public final class LastValues {
       if (storesIds) {
         objectsOfIds.add(
             new CorrectedIds(store, repair.pipeline(), repair.id(), epoch, operator, number)
-                .write(parts.stream().mapToLong(StagedPart::lines).sum(), ids));
+                .write(writer.parts.stream().mapToLong(StagedPart::lines).sum(), ids));
       }
-      String name =
-          Layout.data(
-              repair.pipeline(), 0, epoch, Layout.Kind.OUTPUT, UUID.randomUUID().toString());
-      StoredObject object = Checked.describe(name, ByteBuffer.wrap(lines.array(), 0, lines.size()));
-      store.put(name, ByteBuffer.wrap(lines.array(), 0, lines.size()));
-      parts.add(new StagedPart(port.target(), number, object, ids.size()).inShare(0));
-      lines.clear();
+      writer.cut();
       ids.clear();
     }
   }

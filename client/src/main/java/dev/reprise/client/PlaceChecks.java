@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.connect.Connectors;
 import dev.reprise.store.Store;
 import dev.reprise.store.backup.StoreCopy;
-import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
@@ -62,10 +61,10 @@ final class PlaceChecks {
         || !job.outputs().equals(upgrade.current.submission().outputs())) {
       checkRestored(inputsWhole);
     }
-    List<Stamp> deleted =
-        forks ? DeletedRelatives.check(client, store, history, job, change.republish()) : List.of();
+    List<Stamp> repeated =
+        forks ? RelativesMarks.check(client, store, history, job, change.republish()) : List.of();
     InputHandover.check(client, store, history, start, job);
-    return deleted;
+    return repeated;
   }
 
   void checkRepublishing() throws IOException {
@@ -150,10 +149,7 @@ final class PlaceChecks {
         check.refuseFollowedInputs(job.inputs());
       }
     }
-    boolean neverRanHere =
-        waiting != null
-            || history.pedigree().restores().stream()
-                .anyMatch(it -> it.afterEpoch() == history.lastEpoch());
+    boolean neverRanHere = waiting != null || !history.freshRestores().isEmpty();
     if (forks && neverRanHere && StoreCopy.isSetApart(store)) {
       Map<String, String> given = new TreeMap<>(change.inputs());
       if (change.script() != null) { // It names every input, whether or not the operator has.
@@ -192,8 +188,7 @@ final class PlaceChecks {
     boolean mayBeAhead =
         waits
             || !upgrade.carriesOn()
-            || history.pedigree().restores().stream()
-                .anyMatch(it -> it.afterEpoch() == history.lastEpoch() && !it.lost().isEmpty());
+            || history.freshRestores().stream().anyMatch(it -> !it.lost().isEmpty());
     if (!forks && waits) {
       // Its restore takes back only what a lost history wrote, and nothing is published until then.
       if (start.epoch() <= history.lastEpoch()
@@ -217,10 +212,7 @@ final class PlaceChecks {
         !forks || !atRest
             ? List.of()
             : PlaceSurvey.ofConnectors(client::marks, store, history, submission.outputs()).stream()
-                .filter(it ->
-                    it.writers().stream()
-                        .anyMatch(
-                            writer -> !Ancestry.leadsTo(writer, upgrade.current.submission())))
+                .filter(it -> !it.ofOtherForks(upgrade.current.submission()).isEmpty())
                 .map(it -> it.place().output())
                 .toList();
     List<String> objections =

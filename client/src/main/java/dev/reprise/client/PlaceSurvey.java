@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * What one output's place remembers of a pipeline's family, as a command finds it.
  *
  * @param writers the pipelines whose marks a connector has there
+ * @param stamps what those marks say. A command of release 0.6.0 sends none
  * @param foreign the footprints that the store did not commit
  * @param doubt why the place may have been used although it shows no sign of that, or null
  * @param failed whether it may have marks that could not be read
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 record PlaceSurvey(
     Place place,
     List<String> writers,
+    @Nullable List<Stamp> stamps,
     List<Footprint> foreign,
     @Nullable String doubt,
     boolean failed) {
@@ -110,11 +113,11 @@ record PlaceSurvey(
   }
 
   private static PlaceSurvey unread(Place place, String why) {
-    return new PlaceSurvey(place, List.of(), List.of(), why, true);
+    return new PlaceSurvey(place, List.of(), null, List.of(), why, true);
   }
 
   private static PlaceSurvey unmarked(Place place, String why) {
-    return new PlaceSurvey(place, List.of(), List.of(), why, false);
+    return new PlaceSurvey(place, List.of(), null, List.of(), why, false);
   }
 
   /**
@@ -138,7 +141,7 @@ record PlaceSurvey(
       try (Store folder = Stores.open(url.url())) {
         var found = FolderFootprints.read(store, submission.name(), family, folder);
         return new PlaceSurvey(
-            place, List.of(), Footprint.foreign(store, history, found), null, false);
+            place, List.of(), null, Footprint.foreign(store, history, found), null, false);
       }
     }
     if (url.atOnce()) {
@@ -163,13 +166,22 @@ record PlaceSurvey(
         : new PlaceSurvey(
             place,
             marks.stream().map(it -> it.stamp().pipeline()).toList(),
+            marks.stream().map(Footprint::stamp).toList(),
             Footprint.foreign(store, history, marks),
             namesake ? "another pipeline of its name has written there since" : null,
             false);
   }
 
+  /** The stamps of those of the family that are no part of this pipeline's past. */
+  List<Stamp> ofOtherForks(Submission own) {
+    return Objects.requireNonNullElse(stamps, List.<Stamp>of()).stream()
+        .filter(it -> Ancestry.isOfAnotherFork(it, own))
+        .toList();
+  }
+
   /**
-   * Whether a lost history has put it back. Only that leaves a stamp with no output and no token.
+   * Whether a lost history of release 0.6.0 has put it back. Only that left a stamp with no output
+   * and no token.
    */
   boolean wasRewound() {
     return foreign.stream().anyMatch(it -> !it.stamp().hasOutput() && it.stamp().token() == null);

@@ -8,7 +8,6 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -78,15 +77,8 @@ record RepairFolder(Path path, Store files, RepairedState state) {
   /** One of release 0.3.0 has no time of commit, but has the inputs' positions. */
   private boolean isOf(History history) {
     return state.commitMillis() == 0
-        ? recordsRead(state.snapshots()) == recordsRead(history.snapshots())
+        ? History.linesOf(state.snapshots()) == History.linesOf(history.snapshots())
         : state.commitMillis() == history.epochs().getLast().commitMillis();
-  }
-
-  private static long recordsRead(List<TaskSnapshot> snapshots) {
-    return snapshots.stream()
-        .flatMap(task -> task.positions().stream())
-        .mapToLong(Position::lines)
-        .sum();
   }
 
   /** Whether no state is left in it that production's code wrote. */

@@ -10,8 +10,8 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Submission;
-import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.util.HashMap;
@@ -61,12 +61,8 @@ final class RepairUpgrade {
     if (own.isEmpty() || applied == null) {
       return !own.isEmpty();
     }
-    List<Epoch> wrote = own.stream().filter(it -> it.sizes().outputBytes() > 0).toList();
-    boolean forgotten = wrote.stream().anyMatch(it -> it.commitChange() == 0);
-    for (Epoch epoch : forgotten ? List.<Epoch>of() : wrote) {
-      for (TaskSnapshot task : new Manifest(store, name).snapshots(epoch)) {
-        task.staged().forEach(part -> appliedIn.put(part.output(), epoch.number()));
-      }
+    for (Epoch epoch : own) {
+      outputsWrittenIn(epoch).forEach(output -> appliedIn.put(output, epoch.number()));
     }
     Submission running = history.version().submission();
     try (PipelineCode loaded = PipelineCode.load(folder.jar())) {
@@ -75,7 +71,23 @@ final class RepairUpgrade {
       var count = CorrectionSorter.sort(folder.path(), outputs, (_, _, _) -> {});
       written = new AppliedRepair(client, name, own.getLast().number(), appliedIn, outputs, count);
     }
-    return forgotten || appliedIn.keySet().containsAll(written.count().keys().keySet());
+    return appliedIn.keySet().containsAll(written.count().keys().keySet());
+  }
+
+  /** Below the feature level of amendments, only the epoch's snapshots name them. */
+  private List<String> outputsWrittenIn(Epoch epoch) throws IOException {
+    if (history.amendments().containsKey(epoch.number()) || epoch.sizes().outputBytes() == 0) {
+      return history.amendment(epoch.number()).repaired();
+    } else if (epoch.commitChange() == 0) {
+      throw new IllegalArgumentException(
+          "%s wrote last values of this repair in epoch %d, and the store no longer says to which outputs. It has gone on since, so they could overwrite newer ones. If an output was left out, apply by hand those of its keys that have not been written since"
+              .formatted(name, epoch.number()));
+    }
+    return new Manifest(store, name)
+        .snapshots(epoch).stream()
+            .flatMap(it -> it.staged().stream())
+            .map(StagedPart::output)
+            .toList();
   }
 
   private RepairedOutputs outputs(Submission submission, Plan plan, Dataflow code) {

@@ -15,6 +15,7 @@ import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
@@ -41,6 +42,7 @@ final class RereadCheck {
    * Says what {@code next} could not read if it went on after the epoch, or returns null.
    *
    * @param places the URLs of the outputs whose rows would be taken back
+   * @param inputsWhole the operator's word for the files of relatives whose state has gone
    */
   static @Nullable String loss(
       ClusterClient client,
@@ -48,7 +50,8 @@ final class RereadCheck {
       History history,
       long epoch,
       Submission next,
-      List<String> places)
+      List<String> places,
+      boolean inputsWhole)
       throws IOException {
     StartingPoint start = StartingPoint.of(store, history, epoch + 1);
     try {
@@ -90,7 +93,41 @@ final class RereadCheck {
     // A restore has its own check of followed files.
     String own =
         epoch == history.lastEpoch() ? null : lostFiles(store, history, start, next.inputs());
-    return own != null ? own : lostByRelatives(store, history, start, next.inputs(), places);
+    String known =
+        own != null
+            ? own
+            : lostByRelatives(store, history, start, next.inputs(), places, inputsWhole);
+    return known != null || inputsWhole
+        ? known
+        : lostWithRelatives(client, store, history, next, places);
+  }
+
+  /** A relative that the store no longer has is a lost history: only its marks are left. */
+  private static @Nullable String lostWithRelatives(
+      ClusterClient client, Store store, History history, Submission next, List<String> places)
+      throws IOException {
+    if (FolderUrl.followed(next.inputs()).isEmpty()) {
+      return null;
+    }
+    Map<String, String> outputs = new TreeMap<>(next.outputs());
+    outputs.values().retainAll(places);
+    for (PlaceSurvey survey : PlaceSurvey.ofConnectors(client::marks, store, history, outputs)) {
+      if (survey.failed()) {
+        return "nothing says who else has written to '%s', as %s"
+            .formatted(survey.place().output(), survey.doubt());
+      }
+      for (Footprint footprint : survey.foreign()) {
+        if (footprint.stamp().hasOutput() && footprint.awaitsRestore(history)) {
+          return needsVouching(footprint.stamp().pipeline());
+        }
+      }
+    }
+    return null;
+  }
+
+  private static String needsVouching(String relative) {
+    return "%s has written there, and the store no longer says which followed files it read. Put back any that have been deleted, and add --inputs-whole"
+        .formatted(relative);
   }
 
   private static Set<String> endedAt(StartingPoint start, String input) {
@@ -178,7 +215,8 @@ final class RereadCheck {
       History history,
       StartingPoint start,
       Map<String, String> inputs,
-      List<String> places)
+      List<String> places,
+      boolean inputsWhole)
       throws IOException {
     Submission own = history.version().submission();
     Epoch before =
@@ -198,6 +236,15 @@ final class RereadCheck {
             String url = inputs.get(it.getKey());
             return url == null || !UpgradeCheck.isSameInput(it.getValue(), url);
           });
+      boolean collected =
+          other.ended()
+              && other.epoch(other.lastEpoch()).filter(it -> it.commitChange() != 0).isEmpty();
+      if (collected
+          && !inputsWhole
+          && other.endMillis() >= since
+          && !FolderUrl.followed(shared).isEmpty()) {
+        return needsVouching(relative.pipeline());
+      }
       Map<String, List<FileRead>> read = ReadSince.followedFiles(shared, other.snapshots());
       for (var input : read.entrySet()) {
         if (input.getValue().stream()

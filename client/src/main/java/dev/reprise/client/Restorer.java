@@ -4,16 +4,17 @@ import dev.reprise.connect.Connectors;
 import dev.reprise.connect.rewind.SavedTable;
 import dev.reprise.connect.sink.ForeignEpoch;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Request;
 import dev.reprise.protocol.access.Keyring;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreHome;
 import dev.reprise.store.backup.StoreCopy;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.Pedigree;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -126,12 +127,9 @@ public final class Restorer {
       History history = client.history(name);
       TableRewind tables = tablesOf(history, choice);
       var request = new RestoreCheck(client, store, history).request(choice, redirected, tables);
-      Pedigree.Restore restore = request.restore();
-      if (restore != null) {
-        tables.run(0, restore.timeline(), 0);
-      }
       holdForAFork(name, history);
-      PipelineStatus status = client.ask(request);
+      PipelineStatus status =
+          tables.isNeeded() ? rewind(history, request, tables) : client.ask(request);
       if (!history.ended()) { // A fork may need them.
         SavedTable.deleteAll(store, name);
       }
@@ -139,8 +137,34 @@ public final class Restorer {
     });
   }
 
+  /** Asks for a restore whose first epoch puts places back, and waits until that is out. */
+  private PipelineStatus rewind(History history, Request.Restore request, TableRewind tables)
+      throws IOException {
+    long epoch = history.lastEpoch() + 1;
+    Amendment staged;
+    try {
+      staged = tables.stage(history, epoch);
+    } catch (IOException e) {
+      tables.discard();
+      throw e;
+    }
+    var amendment =
+        new Amendment(
+            staged.rewinds(), staged.prerequisites(), List.of(), history.departedRecords());
+    try {
+      client.ask(
+          new Request.Restore(
+              request.pipeline(), request.seenVersion(), request.restore(), amendment));
+    } catch (ClusterClient.Outdated e) {
+      tables.discard();
+      throw e;
+    }
+    return tables.awaitPublished(request.pipeline(), epoch);
+  }
+
+  /** A restore has its own check of followed files. */
   private TableRewind tablesOf(History history, RestoreChoice choice) {
-    return new TableRewind(client, store, history, history.lastEpoch(), choice.tables());
+    return new TableRewind(client, store, history, history.lastEpoch(), choice.tables(), true);
   }
 
   /** An ended pipeline's last state gets a whole retention, however long it has waited. */

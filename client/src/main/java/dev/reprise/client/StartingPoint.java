@@ -94,6 +94,33 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
         epoch, version, ReadSince.addTo(snapshots, version, job.inputs(), epoch, store, history));
   }
 
+  /**
+   * As {@link History#departedRecords} was for its snapshots, or 0 if the commits since then no
+   * longer show that.
+   */
+  long departedRecords(Store store, History history) throws IOException {
+    if (history.departedRecords() == 0 || epoch > history.lastEpoch()) {
+      return history.departedRecords();
+    }
+    var manifest = new Manifest(store, version.submission().name());
+    long read = history.sourceRecords();
+    for (long number = epoch; number <= history.lastEpoch(); number++) {
+      Epoch later = history.epoch(number).orElse(null);
+      if (later == null || later.isRestored() || later.commitChange() == 0) {
+        return 0;
+      } else if (later.sizes().events() > 0) {
+        try {
+          read -=
+              History.recordsRead(
+                  history.version(later.attempt()).plan(), manifest.snapshots(later));
+        } catch (NoSuchFileException _) {
+          return 0;
+        }
+      }
+    }
+    return read - History.linesOf(snapshots);
+  }
+
   /** Puts a copy of a run in the store. */
   @FunctionalInterface
   interface Copier {
@@ -101,7 +128,7 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
   }
 
   Request.Origin copy(Store store, String pipeline, String request, Job job) throws IOException {
-    String name = Epoch.START_OF + epoch + " of " + version.submission().name();
+    String name = Epoch.startOf(epoch, version.submission().name());
     List<TaskSnapshot> copies =
         copyRuns(
             store,

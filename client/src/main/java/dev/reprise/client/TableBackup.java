@@ -97,6 +97,7 @@ final class TableBackup {
             before.version().plan().rowsOf(output),
             before.published(output),
             epoch,
+            null,
             null)
         .make(
             client, values -> objects.addAll(SavedTable.store(values, target, submission.name())));

@@ -2,12 +2,14 @@ package dev.reprise.client;
 
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.rewind.KeyValue;
+import dev.reprise.connect.rewind.OldRewind;
 import dev.reprise.connect.rewind.RewindTerms;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.access.Right;
 import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
@@ -20,13 +22,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a node read the place of an output with a key, or put it back as it was. Only nodes need
- * reach its servers. The reply is any {@link KeyValue}s, and then an {@link Answer}.
+ * Has a node read the place of an output with a key, or find what would put it back as it was. Only
+ * nodes need reach its servers. The reply is any {@link KeyValue}s, and then an {@link Answer}.
  *
  * @param pipeline the one whose records the place holds
  * @param submission that of the version or the fork which is to write there, for its code and URL
  * @param after for {@link Action#LIST_LATER}, the epoch after which to begin
- * @param terms for {@link Action#REWIND}
+ * @param terms for {@link Action#COMPARE} and {@link Action#LIST_CHANGES}
+ * @param old for {@link Action#SHUT_OUT}
  */
 public record TableCall(
     Action action,
@@ -36,7 +39,8 @@ public record TableCall(
     @Nullable OutputRows rows,
     long after,
     long epoch,
-    @Nullable RewindTerms terms) {
+    @Nullable RewindTerms terms,
+    @Nullable OldRewind old) {
   /** No other kind of query starts with it. */
   private static final byte MARK = '=';
 
@@ -46,7 +50,13 @@ public record TableCall(
     /** Gives what the output has committed, up to the epoch. */
     LIST_LATER,
 
-    /** Makes the place as it was once it had the epoch. Nothing may publish there meanwhile. */
+    /** Counts the keys that would be taken back to make the place as it was after the epoch. */
+    COMPARE,
+    /** Also gives the changes that do so. Nothing may publish there meanwhile. */
+    LIST_CHANGES,
+    /** Keeps a node of release 0.6.0 from committing a change that it has left open. */
+    SHUT_OUT,
+    /** What a command of release 0.6.0 asks, to have a place changed at once. It is refused. */
     REWIND
   }
 
@@ -56,8 +66,14 @@ public record TableCall(
    * @param keyed whether the output's records replace one another. If not, nothing was done
    * @param others as {@code KeyedPlace.read} gives it
    * @param keys how many differed from what they were
+   * @param positions for {@link Action#LIST_CHANGES}, the epochs on which the changes build
    */
-  public record Answer(boolean keyed, String others, long keys) {}
+  public record Answer(
+      boolean keyed, String others, long keys, @Nullable List<Amendment.Prerequisite> positions) {
+    public static Answer of(boolean keyed, String others) {
+      return new Answer(keyed, others, 0, null);
+    }
+  }
 
   /** Whether only a node can tell that an output's records never replace one another. */
   static boolean mayBeKeyed(Plan plan, String output, String url) {

@@ -1,38 +1,56 @@
 package dev.reprise.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.reprise.connect.rewind.KeyValue;
 import dev.reprise.connect.rewind.RewindTerms;
 import dev.reprise.connect.rewind.SavedTable;
-import dev.reprise.connect.sink.OpenRewind;
+import dev.reprise.connect.sink.RewindPart;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Checked;
 import dev.reprise.store.NotPermitted;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreHome;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
-import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.AwaitedRestore;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.Stamp;
+import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Submission;
 import java.io.Closeable;
+import java.io.DataInput;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts the places of outputs with a key back as they were, for a pipeline that goes back. Its
- * inputs may merge in another order this time, so it need not write again each key that it wrote
- * before.
+ * Stages what puts the places of outputs with a key back as they were, as the first epoch of a
+ * pipeline that goes back. Its inputs may merge in another order this time, so it need not write
+ * again each key that it wrote before.
  */
 final class TableRewind {
   private static final Logger LOG = LoggerFactory.getLogger(TableRewind.class);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  /** For how long a command waits for an output that fails, and for one that is only slow. */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration DELAY_PATIENCE = Duration.ofMinutes(10);
 
   private final ClusterClient client;
   private final Store store;
@@ -40,15 +58,30 @@ final class TableRewind {
   private final String name;
   private final long epoch;
   private final TableChoice choice;
+  private final boolean inputsWhole;
   private final List<TableCall> checked = new ArrayList<>();
+  private final List<PartWriter> staged = new ArrayList<>();
 
-  /** {@code epoch} is the last of the history's that stands. */
-  TableRewind(ClusterClient client, Store store, History history, long epoch, TableChoice choice) {
+  /**
+   * Prepares to go back.
+   *
+   * @param epoch the last of the history's that stands
+   * @param inputsWhole the operator's word that followed folders hold every file that a history has
+   *     read which the store has lost
+   */
+  TableRewind(
+      ClusterClient client,
+      Store store,
+      History history,
+      long epoch,
+      TableChoice choice,
+      boolean inputsWhole) {
     this.client = client;
     this.store = store;
     this.history = history;
     this.epoch = epoch;
     this.choice = choice;
+    this.inputsWhole = inputsWhole;
     name = history.version().submission().name();
   }
 
@@ -61,6 +94,7 @@ final class TableRewind {
   List<String> check(Submission writer, Plan plan, Predicate<String> repeats) throws IOException {
     List<String> objections = new ArrayList<>();
     List<String> undone = new ArrayList<>();
+    boolean mayStage = client.overview().level() >= Amendment.FIRST_LEVEL;
     boolean unshared = choice.mode() == TableChoice.Mode.REWIND;
     for (var place : new TreeMap<>(writer.outputs()).entrySet()) {
       String output = place.getKey();
@@ -69,19 +103,16 @@ final class TableRewind {
           || !(unshared || repeats.test(output))) {
         continue;
       }
-      var call =
-          new TableCall(
-              TableCall.Action.REWIND,
-              name,
-              writer,
-              output,
-              plan.rowsOf(output),
-              0,
-              epoch,
-              new RewindTerms(hasLost() ? 0 : history.lastEpoch(), unshared, "", null));
+      // Any release says whether an output has a key as it lists the records of no epochs.
+      var action = mayStage ? TableCall.Action.COMPARE : TableCall.Action.LIST_LATER;
+      var call = call(action, writer, output, plan.rowsOf(output), history);
       try {
-        TableCall.Answer answer = make(call);
-        if (answer.keyed()) {
+        TableCall.Answer answer = make(call, _ -> {});
+        if (answer.keyed() && !mayStage) {
+          objections.add(
+              "The output '%s' can be put back only at feature level %d. Once every node has this release, run `reprise level --raise %2$d`, or add --tables keep to go on with rows that may be wrong."
+                  .formatted(output, Amendment.FIRST_LEVEL));
+        } else if (answer.keyed()) {
           checked.add(call);
           if (answer.keys() > 0 || (repeats.test(output) && awaitsLaterRows(output))) {
             undone.add(place.getValue());
@@ -96,19 +127,37 @@ final class TableRewind {
                 .formatted(output, epoch, e.getMessage()));
       }
     }
-    String loss =
-        undone.isEmpty() && objections.isEmpty()
-            ? null
-            : RereadCheck.loss(client, store, history, epoch, writer, undone);
-    if (loss != null) {
-      objections.add(
-          "The rows since epoch %d would be taken back, but could not all be made again: %s. --tables keep leaves them."
-              .formatted(epoch, loss));
-    }
+    objections.addAll(aboutInputs(history, writer, undone));
     return objections;
   }
 
-  /** They are published before the place is put back, and so are taken back too. */
+  private TableCall call(
+      TableCall.Action action,
+      Submission writer,
+      String output,
+      @Nullable OutputRows rows,
+      History now)
+      throws IOException {
+    var terms =
+        new RewindTerms(hasLost() ? 0 : now.lastEpoch(), choice.mode() == TableChoice.Mode.REWIND);
+    return new TableCall(action, name, writer, output, rows, epoch, epoch, terms, null);
+  }
+
+  /** {@code undone} has the URLs of the places that would lose rows. */
+  private List<String> aboutInputs(History now, Submission writer, List<String> undone)
+      throws IOException {
+    String loss =
+        undone.isEmpty()
+            ? null
+            : RereadCheck.loss(client, store, now, epoch, writer, undone, inputsWhole);
+    return loss == null
+        ? List.of()
+        : List.of(
+            "The rows since epoch %d would be taken back, but could not all be made again: %s. --tables keep leaves them."
+                .formatted(epoch, loss));
+  }
+
+  /** Whether rows that are to be taken back have yet to reach the output's place. */
   private boolean awaitsLaterRows(String output) {
     long there = Math.max(epoch, history.published(output));
     return history.epochs().stream()
@@ -125,67 +174,103 @@ final class TableRewind {
   }
 
   /**
-   * Nothing may publish to the places meanwhile. It is safe to repeat.
+   * Reads the places that {@link #check} has found, and stages their changes. It changes none.
    *
-   * @param undoneUntil the last epoch that has been published there
-   * @param timeline with {@code firstEpoch}, says where the version that goes on begins
+   * @param atRest the history, which must publish nothing that is to be undone from now on
+   * @param firstEpoch the epoch that is to publish them, in the pipeline that goes on
    */
-  void run(long undoneUntil, String timeline, long firstEpoch) throws IOException {
+  Amendment stage(History atRest, long firstEpoch) throws IOException {
+    Map<String, Amendment.Rewind> rewinds = new TreeMap<>();
+    List<Amendment.Prerequisite> prerequisites = new ArrayList<>();
+    List<String> undone = new ArrayList<>();
     for (TableCall asked : checked) {
-      String next = asked.submission().name();
-      var mark =
-          new Stamp(
-              Ancestry.familyOf(store, history.version().submission()),
-              next,
-              Stamp.NO_OUTPUT,
-              timeline,
-              firstEpoch,
-              null,
-              0);
-      var terms =
-          new RewindTerms(
-              hasLost() ? 0 : undoneUntil,
-              choice.mode() == TableChoice.Mode.REWIND,
-              OpenRewind.standingOf(store, next),
-              mark);
-      var call =
-          new TableCall(
-              asked.action(),
-              name,
-              asked.submission(),
-              asked.output(),
-              asked.rows(),
-              0,
-              epoch,
-              terms);
+      Submission next = asked.submission();
+      String output = asked.output();
+      var writer = new PartWriter(store, next.name(), firstEpoch, output, 0);
+      staged.add(writer);
+      TableCall.Answer answer;
       try {
-        long keys = make(call).keys();
-        if (keys > 0) {
-          LOG.warn(
-              "The output '{}' is back as it was after epoch {}, which took {} changes",
-              call.output(),
-              epoch,
-              keys);
-        }
+        answer =
+            make(
+                call(TableCall.Action.LIST_CHANGES, next, output, asked.rows(), atRest),
+                change -> {
+                  if (writer.add(RewindPart.line(change.id(), change.message()))) {
+                    writer.cut();
+                  }
+                });
+        writer.cut();
+      } catch (InterruptedIOException | NotPermitted e) {
+        throw e;
       } catch (IOException e) {
         throw new IOException(
-            "the output '%s' could not be put back as it was: %s"
-                .formatted(call.output(), e.getMessage()),
+            "nothing has changed, as the output '%s' can't be put back: %s"
+                .formatted(output, e.getMessage()),
             e);
       }
+      rewinds.put(output, new Amendment.Rewind(asked.rows(), List.copyOf(writer.parts)));
+      prerequisites.addAll(requireNonNullElse(answer.positions(), List.of()));
+      if (answer.keys() > 0) {
+        undone.add(requireNonNull(next.outputs().get(output)));
+      }
+    }
+    // Epochs that have committed since the check may have read what is gone by now.
+    if (atRest.lastEpoch() > history.lastEpoch() && isNeeded()) {
+      List<String> objections = aboutInputs(atRest, checked.getFirst().submission(), undone);
+      if (!objections.isEmpty()) {
+        throw new IllegalArgumentException(objections.getFirst());
+      }
+    }
+    return new Amendment(rewinds, prerequisites, List.of(), 0);
+  }
+
+  /** Deletes what has been staged, for an epoch that will never commit. */
+  void discard() throws IOException {
+    for (PartWriter writer : staged) {
+      writer.discard();
     }
   }
 
+  /**
+   * Returns once the epoch that {@link #stage} was for has been published. Its leader goes on with
+   * that whatever becomes of the command.
+   */
+  PipelineStatus awaitPublished(String pipeline, long firstEpoch) throws IOException {
+    long wellAt = System.nanoTime();
+    PipelineStatus status = client.status(pipeline);
+    for (; status.published() < firstEpoch; status = client.status(pipeline)) {
+      if (status.problem() == null) {
+        wellAt = System.nanoTime();
+      } else if (System.nanoTime() - wellAt
+          > (status.delayed() ? DELAY_PATIENCE : PATIENCE).toNanos()) {
+        throw new IOException(
+            "%s has gone back, but its outputs have yet to, and its leader keeps trying: %s"
+                .formatted(pipeline, status.problem()));
+      }
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
+    for (PartWriter writer : staged) {
+      if (!writer.parts.isEmpty()) {
+        LOG.warn(
+            "The output '{}' is back as it was after epoch {}, which took {} changes",
+            writer.parts.getFirst().output(),
+            epoch,
+            writer.parts.stream().mapToLong(StagedPart::lines).sum());
+      }
+    }
+    return status;
+  }
+
   /** Nodes need not reach a backup, so its copy is lent to the store. */
-  private TableCall.Answer make(TableCall call) throws IOException {
+  private TableCall.Answer make(TableCall call, KeyValue.Taker changes) throws IOException {
+    Parallel.Action<DataInput> values = reply -> KeyValue.readAll(reply, changes);
     if (choice.backup() == null) {
-      return call.make(client);
+      return call.make(client, values);
     }
     String uniqueName = history.version().submission().uniqueName(store);
     if (SavedTable.in(store, history, uniqueName, call.output())
         .filter(it -> it.epoch() == epoch)
         .isPresent()) {
-      return call.make(client);
+      return call.make(client, values);
     }
     try (Store backup = Stores.open(choice.backup())) {
       SavedTable copy = SavedTable.in(backup, history, uniqueName, call.output()).orElse(null);
@@ -195,11 +280,11 @@ final class TableRewind {
             backup.url(),
             call.output(),
             name);
-        return call.make(client);
+        return call.make(client, values);
       }
       SavedTable own = SavedTable.in(store, history, uniqueName, call.output()).orElse(null);
       if (copy.equals(own)) {
-        return call.make(client);
+        return call.make(client, values);
       }
       try (Closeable _ =
           () -> {
@@ -212,7 +297,7 @@ final class TableRewind {
           Checked.copy(backup, object, store, object.name());
         }
         copy.list(store, name, call.output());
-        return call.make(client);
+        return call.make(client, values);
       }
     }
   }

@@ -98,6 +98,23 @@ public record Upgrade(
         List.of());
   }
 
+  /** Gives these outputs other URLs, also for their waiting epochs, and changes nothing else. */
+  Upgrade onlyRedirecting(Map<String, String> urls) {
+    return new Upgrade(
+        null,
+        Map.of(),
+        Map.of(),
+        urls,
+        0,
+        null,
+        it -> it,
+        List.of(),
+        0,
+        republish,
+        List.copyOf(urls.keySet()),
+        List.of());
+  }
+
   public Upgrade redirecting(List<String> names) {
     return new Upgrade(
         jar,

@@ -7,12 +7,14 @@ import dev.reprise.protocol.Request;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,9 @@ final class UpgradeCommit {
   private Request.@Nullable Origin origin;
   private @Nullable ForkClaim claim;
   private boolean asked;
+
+  /** The epoch that puts places back, if any does. */
+  private long rewindEpoch;
 
   /** Stores the jar, which nodes need for their part of the checks. */
   UpgradeCommit(
@@ -98,24 +103,44 @@ final class UpgradeCommit {
     try {
       claimPlaces();
       status = upgrade.forks ? askForFork(next) : askForUpgrade(next, lastStep);
-    } catch (IllegalArgumentException refused) {
-      deleteJar();
-      if (claim != null) {
-        claim.release(client, store);
+    } catch (IOException | IllegalArgumentException e) {
+      if (!asked || e instanceof IllegalArgumentException) {
+        // Any other refusal may be that of a late repeat, whose copies the pipeline now runs on.
+        clearAway(!asked || e instanceof ClusterClient.Outdated);
       }
-      // Any other refusal may be that of a late repeat, whose copies the pipeline now runs on.
-      if (origin != null && (refused instanceof ClusterClient.Outdated || !asked)) {
-        for (StoredObject copy : TaskSnapshot.runs(origin.snapshots())) {
-          store.delete(copy.name());
-        }
-      }
-      throw refused;
+      throw e;
     }
     beginNewInputs.run();
-    if (claim != null && !upgrade.forks) { // The manifest now shows its places.
+    if (claim != null) { // The manifest now shows its places.
       claim.release(client, store);
     }
-    return status;
+    return tables.isNeeded() ? tables.awaitPublished(name, rewindEpoch) : status;
+  }
+
+  private void clearAway(boolean evenCopies) throws IOException {
+    deleteJar();
+    if (claim != null) {
+      claim.release(client, store);
+    }
+    if (origin != null && evenCopies) {
+      tables.discard();
+      for (StoredObject copy : TaskSnapshot.runs(origin.snapshots())) {
+        store.delete(copy.name());
+      }
+    }
+  }
+
+  /**
+   * Stages any rewinds, and adds them to the origin with all else that the manifest is to say.
+   *
+   * @param atRest the history, which publishes nothing more if places are to be put back
+   */
+  private void amend(History atRest) throws IOException {
+    if (origin != null && client.overview().level() >= Amendment.FIRST_LEVEL) {
+      rewindEpoch = upgrade.forks ? 1 : atRest.lastEpoch() + 1;
+      Amendment all = upgrade.amendment(tables.stage(atRest, rewindEpoch), origin);
+      origin = origin.amended(all, tables.isNeeded() && !upgrade.forks ? atRest.switches() : null);
+    }
   }
 
   private void claimPlaces() throws IOException {
@@ -132,7 +157,7 @@ final class UpgradeCommit {
   }
 
   private PipelineStatus askForFork(Version next) throws IOException {
-    tables.run(history.lastEpoch(), Pedigree.FIRST_TIMELINE, 1);
+    amend(history);
     asked = true;
     long attemptsBefore = requireNonNull(claim).attemptsBefore();
     return client.ask(
@@ -140,8 +165,45 @@ final class UpgradeCommit {
   }
 
   private PipelineStatus askForUpgrade(Version next, Parallel.Step lastStep) throws IOException {
-    asked = true;
     lastStep.run();
+    if (!tables.isNeeded()) {
+      return askAfter(history, next);
+    }
+    redirectFirst(next);
+    // What a place must lose is known only once it has the old version's last epoch.
+    String problem = client.ask(new Request.Switch(name, true, history.switches())).problem();
+    try {
+      History atRest = client.history(name);
+      if (atRest.published() < atRest.lastEpoch()) {
+        throw new IllegalArgumentException(
+            "no place can be put back until %s has published all that it committed. Mend that first, or add --tables keep to go on with rows that may be wrong: %s"
+                .formatted(name, problem));
+      }
+      return askAfter(atRest, next);
+    } finally {
+      if (!history.stopped() && !client.history(name).ended()) {
+        client.resume(name);
+      }
+    }
+  }
+
+  /**
+   * Epochs that wait for a redirect must be out before their place is read. So the redirect is made
+   * on its own, and the rest of the command is then prepared again.
+   */
+  private void redirectFirst(Version next) throws IOException {
+    Map<String, String> urls = new TreeMap<>(next.submission().outputs());
+    urls.keySet().retainAll(upgrade.change.redirected());
+    urls.keySet().retainAll(upgrade.current.submission().outputs().keySet());
+    if (history.published() < history.lastEpoch()
+        && !upgrade.current.submission().outputs().entrySet().containsAll(urls.entrySet())) {
+      new Upgrader(client, store, history, name, upgrade.change.onlyRedirecting(urls)).run();
+      throw new ClusterClient.Outdated(name, "its output has been redirected");
+    }
+  }
+
+  private PipelineStatus askAfter(History atRest, Version next) throws IOException {
+    amend(atRest);
     var request =
         new Request.Upgrade(
             upgrade.id,
@@ -150,38 +212,9 @@ final class UpgradeCommit {
             next.plan(),
             upgrade.dropped(upgrade.start),
             origin);
-    return !upgrade.goesBack
-        ? client.ask(request)
-        : LeftPlaces.noting(
-            store,
-            history,
-            request,
-            () -> tables.isNeeded() ? stepBack(request) : client.ask(request));
-  }
-
-  /** Places are put back once the old version's last epoch is out, and before the new one runs. */
-  private PipelineStatus stepBack(Request.Upgrade request) throws IOException {
-    boolean ran = !history.stopped();
-    if (ran) {
-      client.ask(new Request.Switch(name, true, history.switches()));
-    }
-    try {
-      client.ask(request);
-    } catch (IllegalArgumentException refusal) {
-      if (ran && !client.history(name).ended()) {
-        client.resume(name);
-      }
-      throw refusal;
-    }
-    try {
-      long copy = client.stop(name).epoch();
-      tables.run(copy - 1, history.pedigree().timeline(), copy);
-    } catch (IOException | IllegalArgumentException e) {
-      throw new IOException(
-          "%s has gone back, but stays stopped, as %s. Mend that, repeat the command, and then run `reprise resume %1$s`"
-              .formatted(name, e.getMessage()),
-          e);
-    }
-    return ran ? client.resume(name) : client.status(name);
+    asked = true;
+    return upgrade.goesBack
+        ? LeftPlaces.noting(store, atRest, request, () -> client.ask(request))
+        : client.ask(request);
   }
 }

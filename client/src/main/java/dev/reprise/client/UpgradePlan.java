@@ -3,9 +3,11 @@ package dev.reprise.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.protocol.Request;
 import dev.reprise.runtime.planning.Planner;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.Location;
@@ -13,12 +15,14 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
@@ -26,6 +30,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +77,9 @@ final class UpgradePlan {
   private Set<String> removed = Set.of();
 
   private Set<String> carriedOn = Set.of();
+
+  /** The outputs of a fork for which the operator has accepted a loss of its parent's epochs. */
+  private final Set<String> excused = new TreeSet<>();
 
   UpgradePlan(
       ClusterClient client,
@@ -231,6 +239,31 @@ final class UpgradePlan {
     return other == null ? null : other.readingAgain(store, history, job);
   }
 
+  /**
+   * What the first epoch does beyond its snapshots.
+   *
+   * @param staged has the rewinds, and what those build on
+   * @param origin has any last values of a repair
+   */
+  Amendment amendment(Amendment staged, Request.Origin origin) throws IOException {
+    List<Amendment.Prerequisite> needed = new ArrayList<>(staged.prerequisites());
+    var inherited = new ForkPrerequisites(store, history, start.epoch());
+    for (var output : new TreeMap<>(job.outputs()).entrySet()) {
+      if (forks && !staged.rewinds().containsKey(output.getKey())) {
+        inherited
+            .of(output.getKey(), output.getValue(), excused.contains(output.getKey()))
+            .ifPresent(needed::add);
+      }
+    }
+    List<String> written =
+        origin.snapshots().stream()
+            .flatMap(it -> it.staged().stream())
+            .map(StagedPart::output)
+            .distinct()
+            .toList();
+    return new Amendment(staged.rewinds(), needed, written, start.departedRecords(store, history));
+  }
+
   /** What tells the new inputs of a {@link #version} where they begin, once it has been made. */
   Parallel.Step beginningOfInputs(Version next) throws IOException {
     return InputBeginning.of(client, next.submission(), next.plan(), carriedOn);
@@ -277,12 +310,22 @@ final class UpgradePlan {
     var shapes =
         TableShapes.of(
             fix != null ? fix : change.jar() == null ? was.file() : change.script(), was);
+    Map<String, String> urls = bind(places, List.copyOf(outputs), shapes.outputs(change.outputs()));
+    if (forks) {
+      // A fork numbers its own epochs from 1, so the option would excuse the loss of those.
+      for (var url : urls.entrySet()) {
+        if (OutputUrl.parse(url.getValue()).excuses(1, was.outputs().get(url.getKey()))) {
+          excused.add(url.getKey());
+        }
+        url.setValue(OutputUrl.withoutLostUntil(url.getValue()));
+      }
+    }
     return new Job(
         name,
         jar,
         parameters,
         bind(inputs, operators, shapes.inputs(change.inputs())),
-        bind(places, List.copyOf(outputs), shapes.outputs(change.outputs())),
+        urls,
         change.parallelism() != 0 ? change.parallelism() : current.width(),
         Objects.requireNonNullElse(change.epoch(), Duration.ofMillis(was.epochMillis())),
         change.capture().apply(captured),

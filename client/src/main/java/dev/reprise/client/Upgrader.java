@@ -62,8 +62,10 @@ final class Upgrader {
     return this;
   }
 
-  Upgrader withTables(TableChoice choice) {
+  /** {@code inputsWhole} vouches for the followed files that a lost history may have read. */
+  Upgrader withTables(TableChoice choice, boolean inputsWhole) {
     tableChoice = choice;
+    this.inputsWhole = inputsWhole;
     return this;
   }
 
@@ -88,11 +90,6 @@ final class Upgrader {
           repair.isDone() ? client.status(name) : run(plan(repair.folder.jar()));
       return new ClusterClient.Repaired(status, repair.written());
     }
-  }
-
-  PipelineStatus fork(boolean inputsWhole) throws IOException {
-    this.inputsWhole = inputsWhole;
-    return run();
   }
 
   PipelineStatus run() throws IOException {
@@ -137,7 +134,9 @@ final class Upgrader {
     }
     var places = new PlaceChecks(upgrade);
     List<Stamp> repeated = places.checkUrls(inputsWhole);
-    var tables = new TableRewind(client, store, history, upgrade.start.epoch() - 1, tableChoice);
+    var tables =
+        new TableRewind(
+            client, store, history, upgrade.start.epoch() - 1, tableChoice, inputsWhole);
     var commit = new UpgradeCommit(upgrade, places, tables, repair);
     Version next;
     try {

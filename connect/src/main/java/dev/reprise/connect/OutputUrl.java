@@ -3,6 +3,7 @@ package dev.reprise.connect;
 import dev.reprise.connect.rolling.RollingOptions;
 import dev.reprise.formats.Compression;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where an output goes, and Reprise's own options for it.
@@ -16,7 +17,8 @@ import java.util.Locale;
  *     files smaller; neither that gain nor its cost in CPU was measured. It is off so that any
  *     reader can open the files. Turn it on where their room or transfer is the limit. No journal
  *     entry has its figures; journal/compressing-logs.md has zstd's on logs.
- * @param lostUntil {@code lost-until=N}: go on although the place has lost epochs up to N
+ * @param lostUntil {@code lost-until=N}: go on although the place has lost epochs up to N, of those
+ *     that it got before the option was given
  */
 public record OutputUrl(String url, boolean atOnce, Compression compression, long lostUntil) {
   public static OutputUrl parse(String url) {
@@ -35,6 +37,21 @@ public record OutputUrl(String url, boolean atOnce, Compression compression, lon
             ? Compression.NONE
             : Compression.valueOf(compression.toUpperCase(Locale.ROOT)),
         lost == null ? 0 : Long.parseLong(lost));
+  }
+
+  /**
+   * Whether its {@code lost-until} accepts the loss of an epoch. The option excuses one loss, so it
+   * counts for nothing if it was already in the URL under which that epoch was given.
+   */
+  public boolean excuses(long epoch, @Nullable String givenUnder) {
+    return lostUntil >= epoch && (givenUnder == null || parse(givenUnder).lostUntil != lostUntil);
+  }
+
+  /** The same URL with no {@code lost-until}. */
+  public static String withoutLostUntil(String url) {
+    var options = new Options(url);
+    var _ = options.take("lost-until", "\\d{1,18}", "an epoch's number");
+    return options.rest();
   }
 
   /**

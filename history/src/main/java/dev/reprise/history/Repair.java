@@ -157,6 +157,9 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended, boolea
   private static void refuseGaps(Archive archive, long first, long last) throws CannotVerify {
     for (long number = last; number >= first; number--) {
       Epoch epoch = archive.history().epoch(number).orElse(null);
+      if (epoch != null && archive.history().onlyPutsPlacesBack(epoch)) {
+        continue;
+      }
       if (epoch == null || epoch.status() != Epoch.Status.LISTED || !epoch.gaps().isEmpty()) {
         String operator =
             epoch == null ? "" : epoch.gaps().keySet().stream().sorted().findFirst().orElse("");

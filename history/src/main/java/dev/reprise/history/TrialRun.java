@@ -250,7 +250,7 @@ final class TrialRun implements Closeable {
   /** The epochs after the first that start from production's state. */
   private List<Long> restarts() {
     return IntStream.range(1, listed.size())
-        .filter(i -> !PipelineRun.follows(listed.get(i - 1), listed.get(i)))
+        .filter(i -> !PipelineRun.follows(archive.history(), listed.get(i - 1), listed.get(i)))
         .mapToObj(i -> listed.get(i).number())
         .toList();
   }
@@ -272,7 +272,7 @@ final class TrialRun implements Closeable {
     }
     List<Epoch> older =
         between(1, first - 1).reversed().stream()
-            .takeWhile(it -> !it.isRestored())
+            .takeWhile(it -> !archive.history().replacesState(it))
             .filter(it -> !it.operators().isEmpty() && it.sizes().events() > 0)
             .toList();
     if (!older.isEmpty()) {

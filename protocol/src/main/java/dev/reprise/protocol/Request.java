@@ -1,5 +1,6 @@
 package dev.reprise.protocol;
 
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Pedigree;
@@ -77,10 +78,26 @@ public sealed interface Request {
    * @param name for people, as in "epoch 7 of eta"
    * @param plan the one that took them
    * @param afterEpoch if they stand in for the last epoch's, the number that it must still have
+   * @param amendment null below its feature level
+   * @param whileStopped if it holds only until the pipeline is resumed, the count of its switches
    */
-  record Origin(String name, Plan plan, List<TaskSnapshot> snapshots, @Nullable Long afterEpoch) {
+  record Origin(
+      String name,
+      Plan plan,
+      List<TaskSnapshot> snapshots,
+      @Nullable Long afterEpoch,
+      @Nullable Amendment amendment,
+      @Nullable Long whileStopped) {
     public Origin(String name, Plan plan, List<TaskSnapshot> snapshots) {
       this(name, plan, snapshots, null);
+    }
+
+    public Origin(String name, Plan plan, List<TaskSnapshot> snapshots, @Nullable Long afterEpoch) {
+      this(name, plan, snapshots, afterEpoch, null, null);
+    }
+
+    public Origin amended(Amendment by, @Nullable Long switches) {
+      return new Origin(name, plan, snapshots, afterEpoch, by, switches);
     }
   }
 
@@ -146,9 +163,18 @@ public sealed interface Request {
    *
    * @param seenVersion the id of the request that made the version whose places were checked
    * @param restore null if the store was only moved, and has lost nothing
+   * @param amendment that of an epoch which puts places back; null if none needs that
    */
-  record Restore(String pipeline, String seenVersion, Pedigree.@Nullable Restore restore)
-      implements OfPipeline {}
+  record Restore(
+      String pipeline,
+      String seenVersion,
+      Pedigree.@Nullable Restore restore,
+      @Nullable Amendment amendment)
+      implements OfPipeline {
+    public Restore(String pipeline, String seenVersion, Pedigree.@Nullable Restore restore) {
+      this(pipeline, seenVersion, restore, null);
+    }
+  }
 
   record Status(String pipeline) implements OfPipeline {}
 

@@ -22,7 +22,8 @@ public interface BatchSink extends Sink {
    * Adds these epochs and notes the last of them, in one atomic step. Another node may be doing the
    * same, so it must add nothing and throw unless {@link #lastPublished} is still {@code after}.
    *
-   * @param outputs in order. Epochs that have no records for this sink are left out
+   * @param outputs in order. Epochs that have no records for this sink are left out, but for the
+   *     first of a fork, a step back or a restore. That may have no parts, and must still be noted
    */
   void publishAll(@Nullable PublishedEpoch after, List<Output> outputs) throws IOException;
 

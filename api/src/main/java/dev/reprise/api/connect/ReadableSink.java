@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A sink that can say what its place holds. A backup then has a copy of an output with a key, and a
- * restore or a step back can put the place back as it was. Reprise publishes the difference as the
- * only epoch of a publisher of its own.
+ * restore or a step back can put the place back as it was. Reprise publishes the difference as an
+ * epoch of the pipeline.
  */
 public interface ReadableSink extends Sink {
   /**

@@ -29,16 +29,14 @@ public interface Sink extends Closeable {
    */
   record Output(
       String publisher, long epoch, Instant committed, List<Part> parts, Commits commits) {
-    /**
-     * What all of one pipeline's publishers share, through restores and as its places are put back.
-     */
+    /** What all of one pipeline's publishers share, through its restores. */
     public static String writerOf(String publisher) {
       return publisher.replaceFirst("\\.(rewind|\\p{XDigit}{8}-\\p{XDigit}{4})$", "");
     }
 
     /**
-     * Whether it only puts a place back as it was. Its epochs are times, and none builds on
-     * another.
+     * Whether it is one by which release 0.6.0 put a place back. Its epochs are times, and none
+     * builds on another.
      */
     public static boolean rewinds(String publisher) {
       return publisher.endsWith(".rewind");
@@ -121,6 +119,14 @@ public interface Sink extends Closeable {
     long records();
 
     void readInto(Receiver receiver) throws IOException;
+
+    /**
+     * Whether its records put a place back as it was. They must be applied in order, and none may
+     * be set aside, since its key would keep a value that has been undone.
+     */
+    default boolean rewinds() {
+      return false;
+    }
 
     /**
      * The columns of its records, which an upgrade may change between two epochs. It is null if the

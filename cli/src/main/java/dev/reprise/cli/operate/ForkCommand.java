@@ -40,8 +40,8 @@ public final class ForkCommand extends ControlCommand {
   @Option(
       names = "--inputs-whole",
       description =
-          "On a store that waits for a restore, vouch that followed folders hold every file that"
-              + " came since the backup.")
+          "Vouch that followed folders hold every file that came since the store's backup, or that"
+              + " a deleted fork has read.")
   boolean inputsWhole;
 
   @Override

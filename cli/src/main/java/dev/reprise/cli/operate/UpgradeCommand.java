@@ -51,6 +51,11 @@ public final class UpgradeCommand extends ControlCommand {
   @Mixin RewindOptions tables;
 
   @Option(
+      names = "--inputs-whole",
+      description = "Vouch that followed folders hold every file that a deleted fork has read.")
+  boolean inputsWhole;
+
+  @Option(
       names = "--redirect",
       paramLabel = "OUTPUT",
       description =
@@ -107,7 +112,8 @@ public final class UpgradeCommand extends ControlCommand {
             code,
             change ->
                 repair == null
-                    ? client.upgrade(name, change.redirecting(redirected), tables.choice())
+                    ? client.upgrade(
+                        name, change.redirecting(redirected), inputsWhole, tables.choice())
                     : noting(
                         client.upgradeRepaired(
                             name, repair, change.redirecting(redirected), meanings)));

@@ -159,7 +159,7 @@ final class Collector {
               || (object.attempt() == history.attempt() && forfeited.contains(object.epoch()));
       case OUTPUT ->
           object.attempt() == 0
-              ? isSpentRepair(object)
+              ? isSpentAmendment(object)
               : decided && !captured && (epoch == null || epoch.number() <= history.published());
       // A commit covers all that was seen by earlier attempts, and by its own up to its barrier.
       case SEEN ->
@@ -178,10 +178,10 @@ final class Collector {
     };
   }
 
-  /** A client stages a repair's output for one epoch, and no later one can commit it. */
-  private boolean isSpentRepair(Layout.Data part) {
+  /** A client stages a repair or a rewind for one epoch, and no later one can commit it. */
+  private boolean isSpentAmendment(Layout.Data part) {
     return part.epoch() > history.lastEpoch()
-        ? history.ended()
+        ? history.ended() && history.published() == history.lastEpoch()
         : part.epoch() <= history.published()
             && history.epoch(part.epoch()).filter(it -> backedUp(history, it, nowMillis)).isEmpty();
   }

@@ -9,8 +9,10 @@ import dev.reprise.connect.sink.CommittedParts;
 import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.connect.sink.PartSink;
 import dev.reprise.connect.sink.PublishingNodes;
+import dev.reprise.connect.sink.RewindPart;
 import dev.reprise.protocol.Context;
 import dev.reprise.store.Parallel;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Footprint;
@@ -42,7 +44,7 @@ final class EpochDelivery {
   /**
    * What came of a delivery.
    *
-   * @param reachedSink false if the epochs had no records for it
+   * @param reachedSink false if the epochs had no records of tasks or of a repair for it
    * @param batchInterval as {@link PartSink#batchInterval}
    * @param tidyingMillis as {@link PartSink#tidyingMillis}
    */
@@ -104,11 +106,18 @@ final class EpochDelivery {
             .toList());
     sinks.closeAllBut(targets);
 
+    Epoch first = offered.getFirst();
+    Amendment amendment = history.amendment(first.number());
+    boolean anchors = amendment.anchors(output);
     // An upgrade may have changed the kind of the sink.
     List<Epoch> epochs =
-        offered.size() > 1 && batchInterval(history, target, sinks) != null
-            ? offered.stream().takeWhile(it -> targets(history, it).equals(targets)).toList()
-            : offered.subList(0, 1);
+        offered.size() > 1 && !anchors && batchInterval(history, target, sinks) != null
+            ? offered.stream()
+                .takeWhile(it ->
+                    targets(history, it).equals(targets)
+                        && !history.amendment(it.number()).anchors(output))
+                .toList()
+            : List.of(first);
     Epoch last = epochs.getLast();
     List<TaskSnapshot> snapshots = snapshots(history, last);
     Map<String, List<OutgoingPart>> ofLast = parts(history, last, snapshots);
@@ -122,12 +131,16 @@ final class EpochDelivery {
 
     Footprint commit = notes.footprint(history, last, snapshots);
     boolean noted = notes.leave(history, commit, target, targets, ofLast.keySet(), farAhead, sinks);
+    // Only a sink that says which epoch it has can show a loss.
+    boolean evenIfEmpty =
+        anchors && !target.makesFiles() && batchInterval(history, target, sinks) != null;
     List<CommittedParts> given = new ArrayList<>();
     Deliveries after = before;
     for (int i = 0; i < epochs.size(); i++) {
       Epoch epoch = epochs.get(i);
       List<OutgoingPart> parts = own.get(i);
-      if (!parts.isEmpty()) {
+      boolean gives = !parts.isEmpty() || evenIfEmpty;
+      if (gives) {
         oldEpochs.refuseUnlessAllowed(history, epoch, output);
         given.add(
             given.isEmpty()
@@ -137,11 +150,7 @@ final class EpochDelivery {
       after =
           after
               .after(
-                  epoch.number(),
-                  output,
-                  target.url(),
-                  !parts.isEmpty(),
-                  history.epochs().getFirst().number())
+                  epoch.number(), output, target.url(), gives, history.epochs().getFirst().number())
               .atLevel(context.level.get());
     }
     if (given.isEmpty()) {
@@ -165,6 +174,10 @@ final class EpochDelivery {
         target,
         sink -> {
           guard.checkPlace(history, target.to(), sink);
+          sink.checkHas(
+              given.getFirst(),
+              requireNonNull(history.version(first.attempt()).submission().outputs().get(output)),
+              amendment.prerequisitesOf(output));
           if (sink.batchInterval() == null) {
             sink.publish(given.getFirst(), footprint, publishers);
             tidying.set(sink.tidyingMillis());
@@ -172,7 +185,7 @@ final class EpochDelivery {
             sink.publishAll(given, footprint, publishers);
           }
         });
-    return new Delivered(after, true, batchInterval(history, target, sinks), tidying.get());
+    return new Delivered(after, !anchors, batchInterval(history, target, sinks), tidying.get());
   }
 
   private static @Nullable Duration batchInterval(History history, Target target, OutputSinks sinks)
@@ -212,11 +225,18 @@ final class EpochDelivery {
       if (parts.containsKey(name) && rescuesMessages(version, target)) {
         parts.put(name, OutgoingPart.withStagedLines(parts.get(name), target.isFolder()));
       }
+      Amendment.Rewind rewind = history.amendment(epoch.number()).rewinds().get(name);
+      // A folder to which the output has been redirected has no rows to put back.
+      if (rewind != null && !rewind.parts().isEmpty() && !target.makesFiles()) {
+        parts.put(name, RewindPart.outgoing(epoch, rewind));
+      }
     }
     return parts;
   }
 
-  /** Whether an output's records left as they were made. No task made those of a repair. */
+  /**
+   * Whether an output's records left as they were made. No task made those of a repair or a rewind.
+   */
   static boolean wasSentAtOnce(Submission own, Epoch epoch, String output) {
     return OutputUrl.parse(requireNonNull(own.outputs().get(output))).atOnce()
         && !epoch.isRestored();

@@ -72,7 +72,7 @@ final class PendingCaptures {
   }
 
   /** A gap for every operator, for the same reason. */
-  static Entry.Gap gap(Version version, long epoch, String reason) {
+  private static Entry.Gap gap(Version version, long epoch, String reason) {
     Map<String, String> reasons = new TreeMap<>();
     for (Plan.Operator operator : version.plan().operators()) {
       boolean recorded = version.submission().capture().contains(operator.name());

@@ -316,7 +316,9 @@ final class Publisher {
       }
       return;
     }
-    if (!each.idle() || (moreComes && each.isGathering() && !backlogFull(history))) {
+    // A command waits for the epoch that it has made.
+    boolean awaited = history.amendments().keySet().stream().anyMatch(it -> it > position);
+    if (!each.idle() || (moreComes && each.isGathering() && !awaited && !backlogFull(history))) {
       return;
     }
     List<Epoch> due = new ArrayList<>();

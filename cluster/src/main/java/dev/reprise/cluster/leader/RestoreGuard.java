@@ -18,6 +18,7 @@ import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Pedigree;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -131,9 +132,16 @@ final class RestoreGuard {
       var homes = Stream.concat(pedigree.homes().stream(), Stream.of(home)).toList();
       return pedigree.isCopyAt(home) ? List.of(new Entry.Housed(homes)) : List.of();
     }
-    return pedigree.restores().contains(restore)
-        ? List.of()
-        : List.of(new Entry.Housed(List.of(home)), new Entry.Restored(restore));
+    if (pedigree.restores().contains(restore)) {
+      return List.of();
+    }
+    List<Entry> entries =
+        new ArrayList<>(List.of(new Entry.Housed(List.of(home)), new Entry.Restored(restore)));
+    if (request.amendment() != null) {
+      entries.addAll(
+          Upgrades.afterRestore(restore, request.amendment(), history, context.env.wallMillis()));
+    }
+    return entries;
   }
 
   /** Throws if another history has written to a place. It blocks, and any thread may call it. */

@@ -3,15 +3,20 @@ package dev.reprise.cluster.leader;
 import dev.reprise.connect.ReadSince;
 import dev.reprise.protocol.Request;
 import dev.reprise.runtime.planning.UpgradeCheck;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Judges an upgrade against a history, and writes the entries that start a version. */
@@ -60,8 +65,11 @@ final class Upgrades {
   static @Nullable String news(Request.Upgrade upgrade, History history) {
     Request.Seen seen = upgrade.seen();
     Version current = history.version();
+    Long switches = upgrade.origin() == null ? null : upgrade.origin().whileStopped();
     if (made(upgrade.id(), history)) {
       return null;
+    } else if (switches != null && switches != history.switches()) {
+      return "it was resumed";
     } else if (current.width() != seen.width()) {
       return "it was rescaled";
     } else if (seen.attempt() < current.firstAttempt()
@@ -94,25 +102,60 @@ final class Upgrades {
       long attempt,
       History history,
       long nowMillis) {
-    long epoch = history.lastEpoch() + 1;
-    Plan written = origin.plan();
+
     // The old version has gone on reading since the client looked.
     List<TaskSnapshot> snapshots =
         history.snapshots().isEmpty()
             ? origin.snapshots()
             : ReadSince.addLast(origin.snapshots(), submission.inputs(), history);
+    var next = new Version(attempt, request, submission, plan);
+    return withNoEvents(origin, snapshots, next, request, history, nowMillis);
+  }
+
+  /** The epoch by which a restore puts places back. It leaves the state and the version as is. */
+  static List<Entry> afterRestore(
+      Pedigree.Restore restore, Amendment amendment, History history, long nowMillis) {
+    Version same = history.version();
+    List<TaskSnapshot> snapshots =
+        history.snapshots().stream().map(TaskSnapshot::unchanged).toList();
+    String name = Epoch.startOf(history.lastEpoch() + 1, same.submission().name());
+    var origin =
+        new Request.Origin(name, history.committed().plan(), snapshots).amended(amendment, null);
+    long attempt = Math.max(history.attempt(), restore.afterAttempt()) + 1;
+    var next = new Version(attempt, same.request(), same.submission(), same.plan());
+    return withNoEvents(origin, snapshots, next, restore.timeline(), history, nowMillis);
+  }
+
+  /** The epoch has {@code next}'s first attempt, and {@code unique} sets its token apart. */
+  private static List<Entry> withNoEvents(
+      Request.Origin origin,
+      List<TaskSnapshot> snapshots,
+      Version next,
+      String unique,
+      History history,
+      long nowMillis) {
+    long epoch = history.lastEpoch() + 1;
+    long attempt = next.firstAttempt();
     String reason = Epoch.RESTORED + origin.name();
+    Amendment amendment = origin.amendment();
     // Output with no token would count as that of an earlier release.
-    String token =
-        snapshots.stream().allMatch(it -> it.staged().isEmpty())
-            ? null
-            : RestoreGuard.token(request);
-    return List.of(
-        new Entry.Submitted(request, submission, written),
-        new Entry.AttemptStarted(attempt, history.nodes(), reason, history.seats(), token),
-        new Entry.EpochCommitted(attempt, epoch, nowMillis, snapshots),
-        PendingCaptures.gap(
-            new Version(attempt, request, submission, written), epoch, reason + Epoch.NO_EVENTS),
-        new Entry.Upgraded(request, submission, plan));
+    boolean publishes =
+        snapshots.stream().anyMatch(it -> !it.staged().isEmpty())
+            || (amendment != null
+                && next.submission().outputs().keySet().stream().anyMatch(amendment::anchors));
+    String token = publishes ? RestoreGuard.token(unique) : null;
+    // Only these reasons say what the epoch is, so even an operator that is not recorded has one.
+    Map<String, String> gaps = new TreeMap<>();
+    origin.plan().operators().forEach(it -> gaps.put(it.name(), reason + Epoch.NO_EVENTS));
+    List<Entry> entries = new ArrayList<>();
+    entries.add(new Entry.Submitted(next.request(), next.submission(), origin.plan()));
+    entries.add(new Entry.AttemptStarted(attempt, history.nodes(), reason, history.seats(), token));
+    entries.add(new Entry.EpochCommitted(attempt, epoch, nowMillis, snapshots));
+    entries.add(new Entry.Gap(epoch, gaps));
+    if (amendment != null) {
+      entries.add(new Entry.Amended(epoch, amendment));
+    }
+    entries.add(new Entry.Upgraded(next.request(), next.submission(), next.plan()));
+    return entries;
   }
 }

@@ -209,8 +209,10 @@ final class WaitingRequests {
   private boolean isOutdated(Request.Restore request, History history) {
     return !guard.needed(request, history).isEmpty()
         && (!request.seenVersion().equals(history.version().request())
-            || (request.restore() != null
-                && request.restore().afterEpoch() != history.lastEpoch()));
+            || (request.restore() != null && request.restore().afterEpoch() != history.lastEpoch())
+            || (request.amendment() != null
+                && history.ended()
+                && history.published() == history.lastEpoch()));
   }
 
   private static boolean overtaken(Request.Rescale rescale, History history) {

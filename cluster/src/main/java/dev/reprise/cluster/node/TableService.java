@@ -7,10 +7,12 @@ import dev.reprise.api.connect.Sink;
 import dev.reprise.client.TableCall;
 import dev.reprise.connect.rewind.KeyValue;
 import dev.reprise.connect.rewind.KeyedPlace;
+import dev.reprise.connect.rewind.PlacePositions;
 import dev.reprise.connect.rewind.PublishedValues;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.io.DataOutputStream;
@@ -21,12 +23,21 @@ import java.io.OutputStream;
 record TableService(Store store, Endpoints endpoints, TableCall call) {
   void answer(OutputStream reply) throws IOException {
     var out = new DataOutputStream(reply);
-    String url = requireNonNull(call.submission().outputs().get(call.output()));
+    String url =
+        call.old() != null
+            ? call.old().url()
+            : requireNonNull(call.submission().outputs().get(call.output()));
     try (LoadedSink loaded = endpoints.sink(call.submission(), call.output(), url)) {
-      TableCall.Answer answer =
-          isKeyed(loaded.sink())
-              ? act(loaded.sink(), url, it -> it.write(out))
-              : new TableCall.Answer(false, "", 0);
+      TableCall.Answer answer;
+      if (call.action() == TableCall.Action.SHUT_OUT) {
+        requireNonNull(call.old()).shutOut(loaded.sink());
+        answer = TableCall.Answer.of(true, "");
+      } else {
+        answer =
+            isKeyed(loaded.sink())
+                ? act(loaded.sink(), url, it -> it.write(out))
+                : TableCall.Answer.of(false, "");
+      }
       KeyValue.writeEnd(out);
       out.write(Json.bytes(answer));
     } catch (IllegalArgumentException e) {
@@ -52,17 +63,29 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
     var place =
         new KeyedPlace(store, history.version().submission(), call.output(), readable, call.rows());
     return switch (call.action()) {
-      case READ -> new TableCall.Answer(true, place.read(values), 0);
+      case READ -> TableCall.Answer.of(true, place.read(values));
       case LIST_LATER -> {
         new PublishedValues(store, history, url, call.rows(), sink)
             .between(call.after(), call.epoch(), values);
-        yield new TableCall.Answer(true, "", 0);
+        yield TableCall.Answer.of(true, "");
       }
-      case REWIND ->
-          new TableCall.Answer(
-              true,
-              "",
-              place.rewind(history, call.epoch(), call.submission(), requireNonNull(call.terms())));
+      case COMPARE -> {
+        var found =
+            place.changesTo(history, call.epoch(), url, requireNonNull(call.terms()), _ -> {});
+        yield new TableCall.Answer(true, "", found.isNew() ? 0 : found.keys(), null);
+      }
+      case LIST_CHANGES -> {
+        var positions =
+            new PlacePositions(store, endpoints::sink, call.submission(), call.output(), url)
+                .read(sink, history.version().submission());
+        var found =
+            place.changesTo(history, call.epoch(), url, requireNonNull(call.terms()), values);
+        yield new TableCall.Answer(true, "", found.isNew() ? 0 : found.keys(), positions);
+      }
+      case REWIND, SHUT_OUT ->
+          throw new IOException(
+              "that needs a command of this node's release, at feature level "
+                  + Amendment.FIRST_LEVEL);
     };
   }
 }

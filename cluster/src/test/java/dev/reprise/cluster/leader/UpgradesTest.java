@@ -134,5 +134,8 @@ class UpgradesTest {
       assertThat(store.has(name)).as("after %s", entry).isEqualTo(history.published() < 2);
     }
     assertThat(history.epoch(2).orElseThrow().token()).isNotNull();
+    assertThat(history.epoch(2).orElseThrow().isRestored())
+        .as("though nothing is recorded")
+        .isTrue();
   }
 }

@@ -192,9 +192,11 @@ final class Ledger {
           committed(
               new Entry.EpochCommitted(
                   commit.attempt(), commit.epoch(), commit.startMillis(), whole),
-              before.pedigree().token());
+              (restores ? history() : before).pedigree().token());
           restore = restores ? commit : restore;
         }
+        case Entry.Amended amended ->
+            amended.amendment().objects().forEach(it -> durable(it, "committed output is durable"));
         case Entry.CaptureListed capture -> listed(capture);
         case Entry.Gap gap -> epoch(gap.epoch()).open = false;
         case Entry.Published done ->
@@ -259,6 +261,12 @@ final class Ledger {
           "staged output stays until it is published",
           name);
     }
+    check(
+        now.amendments().values().stream()
+            .flatMap(it -> it.objects().stream())
+            .noneMatch(it -> it.name().equals(name)),
+        "staged output stays until it is published",
+        name);
     if (!now.ended() && !epochs.isEmpty()) {
       check(!epochs.getLast().runs.contains(name), "the newest snapshot is whole", name);
     }
@@ -316,6 +324,13 @@ final class Ledger {
     epoch(number).unpublished.removeAll(partsOf(file));
   }
 
+  /** Takes a part that a {@link LossyTable} has committed, which it may be given again. */
+  void reachedTable(String part) {
+    Integer number = epochOfFile.get(part);
+    check(number != null, "only committed output is published", part);
+    epoch(number).unpublished.remove(part);
+  }
+
   void deploying(Member leader, Assignment assignment) {
     long attempt = assignment.attempt();
     check(attempt <= history().attempt(), "an attempt is recorded before it runs", attempt);
@@ -354,7 +369,8 @@ final class Ledger {
     runningEpoch = epoch + 1;
     check(epoch <= epochs.size() + 1, "one barrier is in flight at a time", epoch);
     // SeparateOutputsTest has the bound for an output that falls behind another.
-    boolean batches = history().version().submission().outputs().containsValue(ModelTable.URL);
+    var urls = history().version().submission().outputs().values();
+    boolean batches = urls.contains(ModelTable.URL) || urls.contains(LossyTable.URL);
     check(
         batches
             || publishedUpTo(epoch - 9, false)

@@ -152,6 +152,9 @@ final class SimulatedNode extends Host implements Environment {
     if (url.equals(ModelTable.URL)) {
       return new LoadedSink(new ModelTable(this, submission.name()), () -> {});
     }
+    if (url.equals(LossyTable.URL)) {
+      return new LoadedSink(world.table.sink(this, submission.name()), () -> {});
+    }
     if (world.sinksUseIntents) {
       return new LoadedSink(new IntentSink(this, url), () -> {});
     }

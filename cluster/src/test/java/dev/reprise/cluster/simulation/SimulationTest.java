@@ -35,6 +35,11 @@ class SimulationTest {
     runSeeds(1_000, RestoreScenario::run);
   }
 
+  @Test
+  void aTableHoldsWhatTheSurvivingHistoryWroteOrItsOutputHasStopped() {
+    runSeeds(150, GoingBackScenario::run);
+  }
+
   private static void runSeeds(long byDefault, LongConsumer scenario) {
     long seeds = Long.getLong("seeds", byDefault);
     List<AssertionError> failures =
@@ -59,7 +64,8 @@ class SimulationTest {
   @Test
   void aSeedAlwaysRunsTheSame() {
     for (var scenario :
-        List.<LongFunction<World>>of(Scenario::run, Scenario::runHarsh, RestoreScenario::run)) {
+        List.<LongFunction<World>>of(
+            Scenario::run, Scenario::runHarsh, RestoreScenario::run, GoingBackScenario::run)) {
       for (long seed = 1; seed <= 20; seed++) {
         assertThat(scenario.apply(seed).time.fingerprint())
             .isEqualTo(scenario.apply(seed).time.fingerprint())

@@ -24,7 +24,11 @@ final class Versions {
 
   /** Copies a history's snapshots as a client would, or returns null if they can't be. */
   static Request.Origin copy(World world, History then, String id) {
-    String name = then.version().submission().name();
+    return copy(world, then, then.version().submission().name(), id);
+  }
+
+  /** Copies them to the pipeline of that name. */
+  static Request.Origin copy(World world, History then, String name, String id) {
     Map<StoredObject, StoredObject> copies = new HashMap<>();
     for (StoredObject run : TaskSnapshot.runs(then.snapshots())) {
       String copy = Layout.data(name, 0, 0, Layout.Kind.STATE, id + "-" + copies.size());

@@ -41,6 +41,9 @@ final class World {
 
   int tableCommits;
 
+  /** The place at {@link LossyTable#URL}, if a scenario has one. */
+  LossyTable table;
+
   /** The release that a process starts with, by its port. */
   IntFunction<FeatureLevel.Supported> releaseAt = _ -> FeatureLevel.Supported.BY_THIS_RELEASE;
 

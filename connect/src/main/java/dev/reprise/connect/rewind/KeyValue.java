@@ -83,7 +83,7 @@ public record KeyValue(String id, Message message, @Nullable String row) {
         new MessageLines.Reader().read(reader).message());
   }
 
-  static void readAll(DataInput in, Taker taker) throws IOException {
+  public static void readAll(DataInput in, Taker taker) throws IOException {
     for (KeyValue next = read(in); next != null; next = read(in)) {
       taker.take(next);
     }

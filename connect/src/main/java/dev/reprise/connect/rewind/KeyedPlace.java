@@ -8,32 +8,27 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
-import dev.reprise.api.connect.Sink;
-import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.OutputUrl;
-import dev.reprise.connect.sink.OpenRewind;
+import dev.reprise.connect.sink.ConnectorSink;
+import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.source.RowLines;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Json;
-import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The place of an output in which a record replaces the earlier ones of its key. Calls block. */
@@ -83,7 +78,7 @@ public final class KeyedPlace {
               && (stamp.output().equals(output)
                   || !submission.outputs().containsKey(stamp.output()));
       changedByAFork |=
-          stamp.family().equals(family) && !Ancestry.leadsTo(stamp.pipeline(), submission);
+          stamp.family().equals(family) && Ancestry.isOfAnotherFork(stamp, submission);
       if (stamp.hasOutput() && !own) {
         others.add(mark);
       }
@@ -140,66 +135,53 @@ public final class KeyedPlace {
   }
 
   /**
-   * Makes the place as it was when it had just got an epoch, and returns how many keys differed. A
-   * mere check counts none in a new place, from which nothing is taken back. It throws an {@link
-   * IllegalArgumentException} that says why, if that can't be known or done.
+   * How a place differs from what it should hold.
    *
-   * @param next the version or the fork that is to write there
+   * @param keys how many have another value
+   * @param isNew whether the output went elsewhere then, so that nothing is taken back
    */
-  public long rewind(History history, long epoch, Submission next, RewindTerms terms)
+  public record Difference(long keys, boolean isNew) {}
+
+  /**
+   * Gives, in order, the changes that make the place as it was when it had just got an epoch. It
+   * changes nothing. It throws an {@link IllegalArgumentException} that says why, if those can't be
+   * known or could do harm.
+   *
+   * @param url that of the version or the fork which is to write there
+   */
+  public Difference changesTo(
+      History history, long epoch, String url, RewindTerms terms, KeyValue.Taker taker)
       throws IOException {
-    // As the epochs of one publisher, a rewind that stalls is fenced by any that begins later.
-    Instant begun = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-    String url = requireNonNull(next.outputs().get(output));
     try (var difference = new TableDifference(COMPARED_BYTES)) {
       var published = PublishedValues.by(epoch, store, history, output, url, rows, sink);
       compare(published, epoch, url, terms, difference);
-      var changes =
-          new Undoing(
-              difference,
-              "rewind-" + StoreIdentity.fresh(),
-              () -> {
-                if (terms.mark() != null
-                    && !OpenRewind.standingOf(store, next.name()).equals(terms.standing())) {
-                  throw new IOException(next.name() + " has gone on meanwhile");
-                }
-              });
-      if (difference.differing() > 0 && rows != null && !holdsMessages) {
-        changes.readRows(_ -> {});
+      if (difference.differing() > 0) {
+        // Once they have committed, a row that does not fit would stop the output for good.
+        StagedRows trial = rows == null || holdsMessages ? null : new StagedRows(rows);
+        difference.forEachChange(it -> {
+          if (trial != null) {
+            trial.read(it.id(), it.message());
+          }
+          taker.take(it);
+        });
       }
-      Stamp mark = terms.mark();
-      if (difference.differing() > 0 && mark != null) {
-        String publisher = submission.uniqueName(store) + ".rewind";
-        Sink.Marks marks = sink.marks();
-        if (marks != null) {
-          marks.write(mark.family(), publisher, new String(Json.bytes(mark), UTF_8));
-        }
-        String note =
-            new OpenRewind(publisher, output, url, terms.standing()).note(store, next.name());
-        changes.wasRead = false;
-        publish(publisher, begun, changes);
-        if (!changes.wasRead) {
-          throw new IOException("another command has put it back meanwhile");
-        }
-        store.delete(note);
-      }
-      return mark == null && !published.areAt(url) ? 0 : difference.differing();
+      return new Difference(difference.differing(), !published.areAt(url));
+    } catch (BadLine e) {
+      throw unfit(e);
     }
   }
 
-  /**
-   * An earlier rewind's node may have had a faster clock. The changes themselves refuse to be read
-   * late.
-   */
-  private void publish(String publisher, Instant begun, Undoing changes) throws IOException {
-    var newest = new AtomicLong(begun.toEpochMilli());
-    Sink.Commits seen = (epoch, _) -> newest.accumulateAndGet(epoch, Math::max);
-    sink.publish(new Sink.Output(publisher, newest.get(), begun, List.of(changes), seen));
-    if (!changes.wasRead) {
-      var last = sink instanceof BatchSink batches ? batches.lastPublished(publisher) : null;
-      long next = Math.max(newest.get(), last == null ? 0 : last.epoch()) + 1;
-      sink.publish(new Sink.Output(publisher, next, begun, List.of(changes), seen));
+  /** Whether the place lacks epochs that it had confirmed, or has been allowed to. */
+  private boolean mayLackEpochs(History history, String url) throws IOException {
+    if (Stream.of(url, submission.outputs().getOrDefault(output, url))
+        .anyMatch(it -> OutputUrl.parse(it).lostUntil() > 0)) {
+      return true;
     }
+    String publisher =
+        Destination.of(submission.name(), output, url, history.pedigree())
+            .publisher(submission, store);
+    return sink instanceof BatchSink
+        && ConnectorSink.lastEpoch(sink, publisher) < history.deliveries().of(output).epochAt(url);
   }
 
   private void compare(
@@ -236,7 +218,7 @@ public final class KeyedPlace {
       if (published.areAt(url)
           && terms.undoneUntil() > 0
           && !changedByAFork
-          && OutputUrl.parse(url).lostUntil() == 0
+          && !mayLackEpochs(published.history(), url)
           && published.since(epoch, terms.undoneUntil(), sides.undone()::add)) {
         keys = alone ? TableDifference.Keys.UNDONE : TableDifference.Keys.WRITTEN;
       }
@@ -258,71 +240,6 @@ public final class KeyedPlace {
         throw new IllegalArgumentException(
             "that would delete %d rows, and with them any other columns and rows that depend on them. To allow it, add --tables rewind"
                 .formatted(difference.deletions()));
-      }
-    }
-  }
-
-  private final class Undoing implements Sink.Part {
-    private final TableDifference difference;
-    private final String name;
-    private long count;
-
-    /** Throws if the changes are no longer wanted. */
-    private final Parallel.Step check;
-
-    volatile boolean wasRead;
-
-    Undoing(TableDifference difference, String name, Parallel.Step check) {
-      this.check = check;
-      this.difference = difference;
-      this.name = name;
-    }
-
-    @Override
-    public String name() {
-      return name;
-    }
-
-    @Override
-    public int task() {
-      return 0;
-    }
-
-    @Override
-    public long records() {
-      return difference.changes();
-    }
-
-    private void forEachChange(KeyValue.Taker taker) throws IOException {
-      check.run();
-      difference.forEachChange(taker);
-      check.run();
-      wasRead = true;
-    }
-
-    /** Each has a new id, as a reader may drop one that it knows. */
-    @Override
-    public synchronized void readInto(Sink.Receiver receiver) throws IOException {
-      count = 0;
-      forEachChange(it -> receiver.accept(name + "." + count++, it.message()));
-    }
-
-    @Override
-    public @Nullable RowSchema schema() {
-      return StagedRows.schemaOf(rows);
-    }
-
-    /** A row gets back the id that it had. */
-    @Override
-    public synchronized void readRows(TableRow.Receiver receiver) throws IOException {
-      var staged = new StagedRows(requireNonNull(rows));
-      count = 0;
-      try {
-        forEachChange(it ->
-            receiver.accept(
-                staged.read(it.id().isEmpty() ? name + "." + count++ : it.id(), it.message())));
-      } catch (BadLine e) {
-        throw unfit(e);
       }
     }
   }

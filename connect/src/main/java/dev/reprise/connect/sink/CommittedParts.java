@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows null if its records are not rows
  * @param vouched whether marks show that no other history has used the place, so that the sink may
  *     skip what it likes
+ * @param origin null if tasks made its records, or if it has none and is no rewind
  */
 public record CommittedParts(
     Destination to,
@@ -36,8 +38,29 @@ public record CommittedParts(
     long lastGiven,
     List<OutgoingPart> parts,
     @Nullable OutputRows rows,
-    boolean vouched) {
+    boolean vouched,
+    @Nullable Origin origin) {
   private static final int EARLIER_EPOCHS = 32;
+
+  /** Where the records of an epoch come from that no task ran. */
+  public enum Origin {
+    REWIND,
+    REPAIR
+  }
+
+  /** For an epoch that tasks ran. */
+  public CommittedParts(
+      Destination to,
+      String publisher,
+      long epoch,
+      Map<Long, Long> commits,
+      Deliveries earlier,
+      long lastGiven,
+      List<OutgoingPart> parts,
+      @Nullable OutputRows rows,
+      boolean vouched) {
+    this(to, publisher, epoch, commits, earlier, lastGiven, parts, rows, vouched, null);
+  }
 
   public static CommittedParts of(
       Store store,
@@ -55,6 +78,8 @@ public record CommittedParts(
     Submission submission = history.version(given.attempt()).submission();
     String publisher = to.publisher(submission, store);
     long lastGiven = earlier.lastFor(to.output(), submission.outputs().keySet());
+    Amendment.Rewind rewind = history.amendment(epoch).rewinds().get(to.output());
+    boolean repairs = given.isRestored() && !parts.isEmpty();
     return new CommittedParts(
         to,
         publisher,
@@ -63,12 +88,16 @@ public record CommittedParts(
         earlier,
         lastGiven,
         parts,
-        history.version(given.attempt()).plan().rowsOf(to.output()),
-        false);
+        rewind != null
+            ? rewind.rows()
+            : history.version(given.attempt()).plan().rowsOf(to.output()),
+        false,
+        rewind != null ? Origin.REWIND : repairs ? Origin.REPAIR : null);
   }
 
   public CommittedParts vouchedFor() {
-    return new CommittedParts(to, publisher, epoch, commits, earlier, lastGiven, parts, rows, true);
+    return new CommittedParts(
+        to, publisher, epoch, commits, earlier, lastGiven, parts, rows, true, origin);
   }
 
   /** A later epoch's parts, which the same call gives to the same sink. */
@@ -80,13 +109,14 @@ public record CommittedParts(
 
   CommittedParts only(List<OutgoingPart> some) {
     return new CommittedParts(
-        to, publisher, epoch, commits, earlier, lastGiven, some, rows, vouched);
+        to, publisher, epoch, commits, earlier, lastGiven, some, rows, vouched, origin);
   }
 
   /** For a message that has many epochs, each of which would otherwise list the commits of all. */
   CommittedParts withOnlyItsCommit() {
     var own = Map.of(epoch, committed().toEpochMilli());
-    return new CommittedParts(to, publisher, epoch, own, earlier, lastGiven, parts, rows, vouched);
+    return new CommittedParts(
+        to, publisher, epoch, own, earlier, lastGiven, parts, rows, vouched, origin);
   }
 
   Instant committed() {
@@ -95,11 +125,14 @@ public record CommittedParts(
 
   /** {@code progress} is called as each part has been read. */
   Sink.Output forSink(FetchedParts bytes, Receipt receipt, Runnable progress) {
+    List<Sink.Part> staged = StagedOutput.of(bytes, this, receipt, progress);
     return new Sink.Output(
         publisher,
         epoch,
         committed(),
-        StagedOutput.of(bytes, this, receipt, progress),
+        origin == Origin.REWIND
+            ? staged.stream().<Sink.Part>map(it -> new RewindPart(it, rows)).toList()
+            : staged,
         receipt.commits());
   }
 

@@ -9,7 +9,6 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
-import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
@@ -18,8 +17,8 @@ import dev.reprise.data.json.BadLine;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Ancestry;
-import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Footprint;
 import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Plan;
@@ -50,9 +49,6 @@ public final class ConnectorSink implements PartSink {
   private final Sink.@Nullable Marks marks;
   private Sink.@Nullable Writer writer;
   private boolean markedName;
-
-  /** The last attempt for which rewinds have been shut out. */
-  private long clearedAttempt = -1;
 
   /** {@code submission} has the sink's code. */
   public ConnectorSink(
@@ -161,7 +157,7 @@ public final class ConnectorSink implements PartSink {
     var receipt = new Receipt(here.store, parts);
     Sink.Output unfetched =
         parts.forSink(new FetchedParts(here.store, here.kept), receipt, () -> {});
-    if (atOnce) {
+    if (atOnce && !mustBeFenced(parts)) {
       write(unfetched);
     } else if (!(loaded.sink() instanceof ParallelSink sink)) {
       mark(parts, commit.stamp());
@@ -178,12 +174,22 @@ public final class ConnectorSink implements PartSink {
     }
   }
 
-  /** In files, no record replaces another. */
+  /** In files, no record replaces another. A rewind has its order already. */
   private CommittedParts settled(CommittedParts epoch) throws IOException {
-    return OutputUrl.parse(to.url()).makesFiles()
+    return OutputUrl.parse(to.url()).makesFiles() || epoch.origin() == CommittedParts.Origin.REWIND
         ? epoch
         : epoch.only(
             EpochOrder.settle(here.store, threads, epoch.parts(), loaded.sink(), epoch.rows()));
+  }
+
+  /**
+   * Tasks send to an at-least-once output only once an epoch that no task ran is out. A node that
+   * stalls with that must not overwrite their rows, so it is published as for exactly-once.
+   */
+  private boolean mustBeFenced(CommittedParts parts) {
+    return parts.origin() == CommittedParts.Origin.REWIND
+        || (parts.origin() == CommittedParts.Origin.REPAIR
+            && (loaded.sink() instanceof ParallelSink || loaded.sink() instanceof BatchSink));
   }
 
   @Override
@@ -200,10 +206,7 @@ public final class ConnectorSink implements PartSink {
     if (last != null) {
       first.checkOwn(last.epoch(), last.committed());
     }
-    refuseIfBehind(first, last == null ? 0 : last.epoch());
-    if (last == null) {
-      InheritedEpochs.refuseIfLost(here.store, submission, first.to(), sink);
-    }
+    LossCheck.refuseIfBehind(first, last == null ? 0 : last.epoch());
     List<CommittedParts> lacking = new ArrayList<>();
     for (CommittedParts epoch : epochs) {
       if (last == null || epoch.epoch() > last.epoch()) {
@@ -213,7 +216,10 @@ public final class ConnectorSink implements PartSink {
     if (lacking.isEmpty()) {
       return;
     }
-    mark(first, commit.stamp());
+    // A fork that only says that it has come has changed nothing that another must know of.
+    if (first.origin() != null || !first.parts().isEmpty()) {
+      mark(first, commit.stamp());
+    }
     List<Sink.Output> outputs = here.forBatch(lacking, () -> {});
     boolean contested =
         lacking.stream().flatMap(it -> it.parts().stream()).anyMatch(OutgoingPart::contested);
@@ -229,31 +235,33 @@ public final class ConnectorSink implements PartSink {
   @Override
   public void checkKept(CommittedParts next) throws IOException {
     if (!atOnce && loaded.sink() instanceof BatchSink sink) {
-      BatchSink.PublishedEpoch last = sink.lastPublished(next.publisher());
-      refuseIfBehind(next, last == null ? 0 : last.epoch());
+      LossCheck.refuseIfBehind(next, lastEpoch(sink, next.publisher()));
     }
   }
 
-  /**
-   * * A place may lose what it had confirmed, as a database does that fails over to a late replica.
-   */
-  private static void refuseIfBehind(CommittedParts next, long has) throws IOException {
-    Destination to = next.to();
-    OutputUrl url = OutputUrl.parse(to.url());
-    Deliveries.Delivery earlier = next.earlier().of(to.output());
-    long surely = has > 0 ? earlier.epochImpliedBy(has, to.url()) : earlier.epochAt(to.url());
-    // A folder's claim tells a new one from a replica.
-    long given = url.makesFiles() ? surely : Math.max(surely, earlier.epochPerhapsAt(to.url()));
-    if (has < given && url.lostUntil() < given) {
-      throw new LostEpoch(
-          "the output '%s' had confirmed epoch %d, but now has %s, as after a failover or a restore there%s. Bring its data back, or go on without those epochs: add lost-until=%2$d to its URL with `reprise upgrade %s --out %1$s=URL --redirect %1$s`"
-              .formatted(
-                  to.output(),
-                  given,
-                  has == 0 ? "none" : "only epoch " + has,
-                  has < surely ? "" : ", unless its new URL leads to a new place of the same name",
-                  to.pipeline()));
+  @Override
+  public void checkHas(
+      CommittedParts next, String committedUrl, List<Amendment.Prerequisite> needed)
+      throws IOException {
+    if (atOnce
+        || needed.isEmpty()
+        || !(loaded.sink() instanceof BatchSink sink)
+        || lastEpoch(sink, next.publisher()) >= next.epoch()) {
+      return;
     }
+    for (Amendment.Prerequisite each : needed) {
+      // A place tells its writers apart by their outputs' names too.
+      try (LoadedSink theirs = opener.open(submission, each.writtenAs(), to.url())) {
+        LossCheck.refuseIfLacking(
+            next, committedUrl, each, lastEpoch(theirs.sink(), each.publisher()));
+      }
+    }
+  }
+
+  /** The last epoch that a sink has from a publisher, or 0 if it has none or can't say. */
+  public static long lastEpoch(Sink sink, String publisher) throws IOException {
+    var last = sink instanceof BatchSink batches ? batches.lastPublished(publisher) : null;
+    return last == null ? 0 : last.epoch();
   }
 
   /** Has each task's node prepare its parts, and stands in for those that don't. */
@@ -294,11 +302,9 @@ public final class ConnectorSink implements PartSink {
 
   /** It comes before each write of an epoch's records. */
   private void mark(CommittedParts parts, Stamp stamp) throws IOException {
-    if (stamp.attempt() != clearedAttempt && loaded.sink() instanceof ReadableSink) {
-      OpenRewind.shutOut(here.store, to, opener, submission);
-      clearedAttempt = stamp.attempt();
+    if (!atOnce) {
+      mark(parts.publisher() + "-" + stamp.output(), stamp);
     }
-    mark(parts.publisher() + "-" + stamp.output(), stamp);
   }
 
   private void mark(String writer, Stamp stamp) throws IOException {

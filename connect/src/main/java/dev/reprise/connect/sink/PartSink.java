@@ -1,6 +1,7 @@
 package dev.reprise.connect.sink;
 
 import dev.reprise.api.connect.BatchSink;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Footprint;
 import java.io.Closeable;
 import java.io.IOException;
@@ -47,6 +48,15 @@ public interface PartSink extends Closeable {
    * earlier one.
    */
   default void checkKept(CommittedParts next) throws IOException {}
+
+  /**
+   * Throws {@link LostEpoch} if the place says that it lacks what an epoch builds on.
+   *
+   * @param committedUrl the output's URL as that epoch committed
+   */
+  default void checkHas(
+      CommittedParts next, String committedUrl, List<Amendment.Prerequisite> needed)
+      throws IOException {}
 
   /**
    * * Has a place that keeps marks remember a commit that {@code output} is about to get, whether

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.reprise.api.Format;
 import dev.reprise.api.connect.BatchSink.PublishedEpoch;
 import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.connect.OutputUrl;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Formats;
@@ -91,6 +92,17 @@ class BatchPublishingTest {
     assertThat(committed).hasSize(2);
   }
 
+  @Test
+  void aLossIsNotExcusedByAnOptionThatWasGivenBeforeIt() throws IOException {
+    has = null;
+    given = new Deliveries(0, Map.of()).after(1, "out", "lake://t?lost-until=1", true, 1);
+    assertThatIOException()
+        .isThrownBy(() -> publishTwoAndThree("lake://t?lost-until=1"))
+        .withMessageContaining("lost-until=2");
+    publishTwoAndThree("lake://t?lost-until=2");
+    assertThat(committed).hasSize(2);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"postgres://a/db/t?user=other", "postgres://a,b/db/t", "postgres://b/db/t"})
@@ -159,7 +171,8 @@ class BatchPublishingTest {
     var earlier =
         given != null
             ? given
-            : new Deliveries(0, Map.of()).after(1, to.output(), to.url(), true, 1);
+            : new Deliveries(0, Map.of())
+                .after(1, to.output(), OutputUrl.withoutLostUntil(to.url()), true, 1);
     return new CommittedParts(
         to,
         "p-1",

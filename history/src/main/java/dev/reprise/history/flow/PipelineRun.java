@@ -30,6 +30,7 @@ import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -177,7 +178,7 @@ public final class PipelineRun implements Closeable {
     for (var captures = ReadAhead.of(epochs, CAPTURES_AHEAD, it -> Capture.read(from, it));
         captures.hasNext(); ) {
       Capture capture = captures.next();
-      boolean follows = last != null && follows(last.epoch(), capture.epoch());
+      boolean follows = last != null && follows(from.history(), last.epoch(), capture.epoch());
       if (!follows || requireNonNull(last).epoch().attempt() != capture.epoch().attempt()) {
         finish(0);
         open(from, capture, follows ? snapshots() : null);
@@ -189,8 +190,8 @@ public final class PipelineRun implements Closeable {
   }
 
   /** Whether the run's own state is carried from one epoch into the other. */
-  public static boolean follows(Epoch before, Epoch next) {
-    return before.number() + 1 == next.number()
+  public static boolean follows(History history, Epoch before, Epoch next) {
+    return history.adjoins(before.number(), next.number())
         && before.gaps().keySet().equals(next.gaps().keySet())
         && (next.gaps().isEmpty() || before.attempt() == next.attempt());
   }

@@ -73,9 +73,9 @@ final class EarlierLines {
     return true;
   }
 
-  private static boolean isSilentGap(Epoch epoch) {
+  private boolean isSilentGap(Epoch epoch) {
     return epoch.status() == Epoch.Status.GAP
-        && !epoch.isRestored()
+        && !archive.history().replacesState(epoch)
         && epoch.sizes().outputBytes() == 0;
   }
 

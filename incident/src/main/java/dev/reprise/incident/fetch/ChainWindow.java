@@ -98,7 +98,9 @@ final class ChainWindow {
         why =
             "is more than %s away; --epochs N reaches further"
                 .formatted(Plurals.of(reach, "epoch"));
-      } else if (epoch == null || epoch.status() == Epoch.Status.EXPIRED || epoch.isRestored()) {
+      } else if (epoch == null
+          || epoch.status() == Epoch.Status.EXPIRED
+          || archive.history().replacesState(epoch)) {
         why = archive.whyNone(number, focus.plan().operators().getLast().name());
       } else if (!epoch.operators().isEmpty()) {
         epochs.add(epoch);
@@ -144,7 +146,8 @@ final class ChainWindow {
                 .formatted(operator, number));
         break;
       } else if (isListed(number, operator)) {
-        if (!epochs.contains(number + 1) && ++gaps > MOST_GAPS) {
+        if ((epochs.isEmpty() || !archive.history().adjoins(number, epochs.first()))
+            && ++gaps > MOST_GAPS) {
           limits.add(
               "The chain has %s only after epoch %s, as it has many gaps."
                   .formatted(operator, number));

@@ -24,6 +24,7 @@ public record NeededObjects(Manifest manifest, History history) {
       if (epoch.number() > history.published()) {
         needed.add(history.version(epoch.attempt()).submission().code());
         needed.addAll(staged(manifest.snapshots(epoch)));
+        needed.addAll(history.amendment(epoch.number()).objects());
       }
     }
     return needed;

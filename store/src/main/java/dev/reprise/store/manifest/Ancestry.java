@@ -11,7 +11,7 @@ import java.util.Objects;
  *
  * @param family as {@link #familyOf} gave it for its parent
  * @param ancestors the names of its parent, that one's parent, and so on
- * @param repeated the stamps of lost output that it is allowed to repeat
+ * @param repeated the stamps of other histories' output that it was allowed to write over
  */
 public record Ancestry(String family, List<String> ancestors, List<Stamp> repeated) {
   /**
@@ -28,13 +28,13 @@ public record Ancestry(String family, List<String> ancestors, List<Stamp> repeat
   /**
    * With {@code republish}, the fork may repeat all that its parent's restores found lost.
    *
-   * @param deleted the stamps of deleted relatives that it may repeat too
+   * @param relatives the stamps of relatives that it may repeat too
    */
-  public static Ancestry ofFork(Store store, History parent, boolean republish, List<Stamp> deleted)
-      throws IOException {
+  public static Ancestry ofFork(
+      Store store, History parent, boolean republish, List<Stamp> relatives) throws IOException {
     Submission submission = parent.version().submission();
     List<String> ancestors = new ArrayList<>(List.of(submission.name()));
-    List<Stamp> repeated = new ArrayList<>(deleted);
+    List<Stamp> repeated = new ArrayList<>(relatives);
     if (submission.ancestry() != null) {
       ancestors.addAll(submission.ancestry().ancestors);
       repeated.addAll(submission.ancestry().repeated);
@@ -42,13 +42,23 @@ public record Ancestry(String family, List<String> ancestors, List<Stamp> repeat
     for (Pedigree.Restore restore : parent.pedigree().restores()) {
       repeated.addAll(republish ? restore.lost() : restore.accepted());
     }
-    return new Ancestry(familyOf(store, submission), ancestors, repeated);
+    return new Ancestry(
+        familyOf(store, submission), ancestors, repeated.stream().distinct().toList());
   }
 
   /** Whether a relative of that name is this pipeline, or one that it descends from. */
   public static boolean leadsTo(String relative, Submission submission) {
     return relative.equals(submission.name())
         || (submission.ancestry() != null && submission.ancestry().ancestors.contains(relative));
+  }
+
+  /**
+   * Whether a stamp of the family shows a write that is no part of this pipeline's past: neither it
+   * nor an ancestor left it, and none of them took the place over from whoever did.
+   */
+  public static boolean isOfAnotherFork(Stamp stamp, Submission submission) {
+    return !leadsTo(stamp.pipeline(), submission)
+        && (submission.ancestry() == null || !submission.ancestry().repeated.contains(stamp));
   }
 
   /** Stands for all the families whose first pipelines had the name that this one's had. */

@@ -95,7 +95,7 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
     }
 
     /** Where a published epoch went, or null if that was not recorded. */
-    @Nullable String urlOf(long number) {
+    public @Nullable String urlOf(long number) {
       return Objects.requireNonNullElse(places, List.<Place>of()).reversed().stream()
           .filter(place -> place.firstEpoch <= number)
           .map(Place::url)

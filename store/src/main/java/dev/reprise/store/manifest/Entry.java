@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.HeirsNamed.class),
   @JsonSubTypes.Type(Entry.ScalingSet.class),
   @JsonSubTypes.Type(Entry.EpochCommitted.class),
+  @JsonSubTypes.Type(Entry.Amended.class),
   @JsonSubTypes.Type(Entry.CaptureListed.class),
   @JsonSubTypes.Type(Entry.Gap.class),
   @JsonSubTypes.Type(Entry.Published.class),
@@ -123,6 +124,9 @@ public sealed interface Entry {
       List<TaskLog> logs,
       List<StoredObject> objects)
       implements Entry {}
+
+  /** Follows the gap of an epoch that no task ran, in the change that commits that. */
+  record Amended(long epoch, Amendment amendment) implements Entry {}
 
   /** The epoch has no capture, with the reason for each operator. */
   record Gap(long epoch, Map<String, String> reasons) implements Entry {}

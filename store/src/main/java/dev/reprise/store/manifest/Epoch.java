@@ -116,6 +116,11 @@ public record Epoch(
         .orElse(0);
   }
 
+  /** The name of the origin that is the start of an epoch. */
+  public static String startOf(long epoch, String pipeline) {
+    return START_OF + epoch + " of " + pipeline;
+  }
+
   public boolean overlaps(long fromMillis, long toMillis) {
     return startMillis <= toMillis && fromMillis <= commitMillis;
   }

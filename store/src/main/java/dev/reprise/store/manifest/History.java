@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedPedigree null in a summary of release 0.4.0 or earlier
  * @param storedTakeovers the number of each leader's first change, but for change 1; null if none
  *     is known
+ * @param storedAmendments by epoch, for those of {@code epochs} that have one; null if none has
  */
 public record History(
     long change,
@@ -71,7 +73,8 @@ public record History(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastHold,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastRescale,
     @Nullable Pedigree storedPedigree,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> storedTakeovers) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> storedTakeovers,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Amendment> storedAmendments) {
 
   public History {
     epochs = EpochTable.from(epochs);
@@ -118,6 +121,7 @@ public record History(
           0,
           0,
           null,
+          null,
           null);
 
   /** The changes that stand in the way of leaders that have been replaced, in order. */
@@ -139,7 +143,16 @@ public record History(
     return departedRecords + linesOf(snapshots);
   }
 
-  static long linesOf(List<TaskSnapshot> tasks) {
+  /** The input records of the one epoch that these snapshots of a plan end. */
+  public static long recordsRead(Plan plan, List<TaskSnapshot> closing) {
+    return closing.stream()
+        .filter(it -> plan.isSource(it.operator()))
+        .mapToLong(TaskSnapshot::events)
+        .sum();
+  }
+
+  /** The input records that these tasks' positions count. */
+  public static long linesOf(List<TaskSnapshot> tasks) {
     return tasks.stream().flatMap(it -> it.positions().stream()).mapToLong(Position::lines).sum();
   }
 
@@ -149,6 +162,47 @@ public record History(
 
   public Pedigree pedigree() {
     return storedPedigree == null ? Pedigree.NONE : storedPedigree;
+  }
+
+  /** By epoch. Those that have been published have no parts left. */
+  public Map<Long, Amendment> amendments() {
+    return storedAmendments == null ? Map.of() : storedAmendments;
+  }
+
+  public Amendment amendment(long epoch) {
+    return amendments().getOrDefault(epoch, Amendment.NONE);
+  }
+
+  /**
+   * Whether an epoch is that of a restore, which puts places back and leaves the state as it is.
+   */
+  public boolean onlyPutsPlacesBack(Epoch epoch) {
+    return pedigree().restores().stream().anyMatch(it -> it.afterEpoch() == epoch.number() - 1)
+        && epoch.stepsBackTo(version().submission().name()) == epoch.number();
+  }
+
+  /** Whether an epoch has the state of an earlier one, another pipeline or a repair. */
+  public boolean replacesState(Epoch epoch) {
+    return epoch.isRestored() && !onlyPutsPlacesBack(epoch);
+  }
+
+  /**
+   * Whether nothing can have changed the state between the end of one epoch and another's start.
+   */
+  public boolean adjoins(long before, long next) {
+    return before < next
+        && LongStream.range(before + 1, next)
+            .allMatch(it -> epoch(it).filter(this::onlyPutsPlacesBack).isPresent());
+  }
+
+  /** The restores after which no task has committed an epoch. */
+  public List<Pedigree.Restore> freshRestores() {
+    long ran = lastEpoch;
+    while (epoch(ran).filter(Epoch::isRestored).isPresent()) {
+      ran--;
+    }
+    long lastRun = ran;
+    return pedigree().restores().stream().filter(it -> it.afterEpoch() >= lastRun).toList();
   }
 
   public Deliveries deliveries() {

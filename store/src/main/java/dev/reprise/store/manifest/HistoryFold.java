@@ -4,9 +4,11 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch.Status;
 import dev.reprise.store.manifest.History.State;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -30,6 +32,7 @@ final class HistoryFold {
   private final List<Hold> holds;
   private final List<Crash> crashes;
   private final List<Long> takeovers;
+  private final Map<Long, Amendment> amendments;
   private EpochTable epochs;
   private long change;
   private Fence fence;
@@ -60,6 +63,7 @@ final class HistoryFold {
     holds = new ArrayList<>(base.holds());
     crashes = new ArrayList<>(base.crashes());
     takeovers = new ArrayList<>(base.takeovers());
+    amendments = new TreeMap<>(base.amendments());
     change = base.change();
     fence = base.fence();
     state = base.state();
@@ -145,7 +149,8 @@ final class HistoryFold {
         lastHold,
         lastRescale,
         pedigree.equals(Pedigree.NONE) ? null : pedigree,
-        takeovers.isEmpty() ? null : List.copyOf(takeovers));
+        takeovers.isEmpty() ? null : List.copyOf(takeovers),
+        amendments.isEmpty() ? null : Collections.unmodifiableMap(new TreeMap<>(amendments)));
   }
 
   private void apply(Entry entry, long now) {
@@ -175,7 +180,7 @@ final class HistoryFold {
         // A fork begins with a number that none of its relatives has.
         boolean first = versions.getFirst().firstAttempt() > attempt && started.attempt() > attempt;
         require(
-            state == State.ACTIVE && (first || started.attempt() == pedigree.attemptAfter(attempt)),
+            takesEpochs() && (first || started.attempt() == pedigree.attemptAfter(attempt)),
             "misnumbers an attempt");
         attempt = started.attempt();
         nodes = started.nodes();
@@ -205,10 +210,18 @@ final class HistoryFold {
         update(gap.epoch(), _ -> settled);
         departedRecords = settled.isRestored() ? 0 : departedRecords;
       }
+      case Entry.Amended(long epoch, Amendment amendment) -> {
+        require(
+            epoch == lastEpoch && published < epoch && epochs.getLast().isRestored(),
+            "amends an epoch that tasks ran, or an earlier one");
+        amendments.put(epoch, amendment);
+        departedRecords = amendment.departedRecords();
+      }
       case Entry.Published done -> {
         require(done.epoch() <= lastEpoch, "publishes an epoch that has not committed");
         deliveries = done.epoch() < published ? deliveries : done.deliveries();
         published = Math.max(published, done.epoch());
+        amendments.replaceAll((epoch, it) -> epoch <= published ? it.published() : it);
       }
       case Entry.CursorsOwed(boolean owed) -> cursorsOwed = owed;
       case Entry.Crashed crashed -> {
@@ -258,9 +271,16 @@ final class HistoryFold {
     }
   }
 
+  /** One that was cancelled with output left may still have its places put back by a restore. */
+  private boolean takesEpochs() {
+    return state == State.ACTIVE
+        || (published < lastEpoch
+            && pedigree.restores().stream().anyMatch(it -> it.afterEpoch() == lastEpoch));
+  }
+
   private void commit(Entry.EpochCommitted committed, long now) {
     require(
-        state == State.ACTIVE && committed.attempt() == attempt && attempt > replacedAttempt,
+        takesEpochs() && committed.attempt() == attempt && attempt > replacedAttempt,
         "commits for an ended attempt");
     require(change > 0, "commits an epoch, which would keep it from being trimmed");
     require(committed.epoch() == lastEpoch + 1, "misnumbers an epoch");
@@ -282,7 +302,8 @@ final class HistoryFold {
                 .mapToLong(StoredObject::length)
                 .sum());
     lastEpoch = committed.epoch();
-    departedRecords += History.linesOf(snapshots) + recordsRead(closing) - History.linesOf(closing);
+    long read = History.recordsRead(history().version(attempt).plan(), closing);
+    departedRecords += History.linesOf(snapshots) + read - History.linesOf(closing);
     snapshots = closing;
     crashes.replaceAll(crash -> approach(crash, now));
     lateRecords += closing.stream().mapToLong(TaskSnapshot::late).sum();
@@ -322,18 +343,6 @@ final class HistoryFold {
             .findAny()
             .map(it -> ahead.after(snapshots, it, crash.task()))
             .orElse(null));
-  }
-
-  private long recordsRead(List<TaskSnapshot> closing) {
-    List<String> sources =
-        history().version(attempt).plan().operators().stream()
-            .filter(it -> it.kind() == Plan.Kind.SOURCE)
-            .map(Plan.Operator::name)
-            .toList();
-    return closing.stream()
-        .filter(it -> sources.contains(it.operator()))
-        .mapToLong(TaskSnapshot::events)
-        .sum();
   }
 
   private void dropOldCrashes(long now) {
@@ -377,6 +386,7 @@ final class HistoryFold {
         epochs.edited(
             page -> page.anyExpired() && page.kept() < page.count(),
             rows -> rows.filter(it -> it.status() != Status.EXPIRED || it.commitChange() != 0));
+    amendments.keySet().removeIf(it -> epochs.find(it).isEmpty());
     long oldestAttempt =
         LongStream.concat(
                 epochs.stream().limit(1).mapToLong(Epoch::attempt),
@@ -396,6 +406,7 @@ final class HistoryFold {
     state = State.ABSENT;
     versions.clear();
     holds.clear();
+    amendments.clear();
     crashes.clear();
     nodes = List.of();
     snapshots = List.of();

@@ -61,7 +61,7 @@ public final class Layout {
     return pipeline(pipeline) + "left/";
   }
 
-  /** Notes of the changes that put its places back, while those may yet be committed. */
+  /** Release 0.6.0's notes of the changes that put its places back, which may yet be committed. */
   public static String rewinds(String pipeline) {
     return pipeline(pipeline) + "rewinds/";
   }

@@ -222,6 +222,30 @@ public record TaskSnapshot(
         runningMillis);
   }
 
+  /** The task at the end of a further epoch, in which it did not run. */
+  public TaskSnapshot unchanged() {
+    return new TaskSnapshot(
+        operator,
+        index,
+        watermark,
+        positions,
+        runs,
+        List.of(),
+        0,
+        0,
+        drained,
+        deleted,
+        readAgain,
+        lastWatermark,
+        droppedTimers,
+        forgotten,
+        idleUpTo,
+        ledger,
+        coordinator,
+        shortRows,
+        runningMillis);
+  }
+
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */
   public static Set<StoredObject> runs(List<TaskSnapshot> snapshots) {
     Set<StoredObject> objects = new LinkedHashSet<>();

@@ -236,14 +236,19 @@ class RepairsIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"producer, 10 77 20", "pipeline, 10 10 20", "expired, 10 deleted 20"})
+  @CsvSource({
+    "producer, 10 77 20",
+    "pipeline, 10 10 20",
+    "at-least-once, 10 10 20",
+    "expired, 10 deleted 20"
+  })
   void anotherWritersMessageGetsNoTombstone(String other, String expected) throws Exception {
     name = "beside-" + other;
     String out = name + "-out";
     rig.topics(name, 1);
     rig.send(name, 0, 10, 11);
     if (other.equals("expired")) {
-      writeByAnotherPipeline(out, 1);
+      writeByAnotherPipeline(out, "exactly-once", 1);
       rig.kafka
           .admin()
           .deleteRecords(Map.of(new TopicPartition(out, 0), RecordsToDelete.beforeOffset(-1)))
@@ -255,8 +260,8 @@ class RepairsIT {
     rig.client.stop(name);
     if (other.equals("producer")) {
       rig.producer.send(new ProducerRecord<>(out, "k1", "77")).get();
-    } else if (other.equals("pipeline")) {
-      writeByAnotherPipeline(out, 2);
+    } else if (!other.equals("expired")) {
+      writeByAnotherPipeline(out, other.equals("pipeline") ? "exactly-once" : other, 2);
     }
 
     int exit =
@@ -277,16 +282,18 @@ class RepairsIT {
     assertThat(String.join(" ", numbers(out))).isEqualTo(expected);
   }
 
-  private void writeByAnotherPipeline(String topic, int recordsAfter) throws Exception {
+  private void writeByAnotherPipeline(String topic, String delivery, int recordsAfter)
+      throws Exception {
     String own = name;
     submit(
         "other-" + own,
         """
         CREATE TABLE out_ (id STRING PRIMARY KEY NOT ENFORCED, n BIGINT) WITH ('connector' = 'upsert-kafka', 'topic' = '%s',
-          'key.format' = 'raw', 'value.format' = 'json', 'value.fields-include' = 'EXCEPT_KEY', 'properties.bootstrap.servers' = '%s');
+          'key.format' = 'raw', 'value.format' = 'json', 'value.fields-include' = 'EXCEPT_KEY', 'properties.bootstrap.servers' = '%s',
+          'sink.delivery-guarantee' = '%s');
         INSERT INTO out_ SELECT id, n FROM events;
         """
-            .formatted(topic, rig.broker.address()),
+            .formatted(topic, rig.broker.address(), delivery),
         "k1",
         10);
     Rig.eventually(() -> numbers(topic).size() == recordsAfter);
@@ -507,6 +514,32 @@ class RepairsIT {
     assertThat(server.sql("TABLE early")).containsExactly("a|8");
     assertThat(run("upgrade", name, "--repair", mended, "--apply")).as(said).isZero();
     assertThat(new Manifest(rig.cluster.store(), name).read().lastEpoch()).isEqualTo(last);
+  }
+
+  @Test
+  void aLateApplyClaimsNoOutputThatTheFirstLeft() throws Exception {
+    server.sql(
+        "CREATE TABLE given (id text PRIMARY KEY, n bigint); CREATE TABLE passed (LIKE given"
+            + " INCLUDING ALL)");
+    String script =
+        table("given", "given", "n")
+            + table("passed", "passed", "n")
+            + "INSERT INTO given SELECT id, n * %1$d FROM events; INSERT INTO passed SELECT id, n *"
+            + " %1$d FROM events;";
+    submit("collected", script.formatted(100), "a", 7);
+    awaitRows("passed", "a|700");
+    assertThat(repair(script.formatted(1), 1, "--stop")).as(said).isZero();
+    Object[] first = {"upgrade", name, "--repair", mended, "--apply", "--keys=passed=append"};
+    assertThat(run(first)).as(said).isZero();
+    var manifest = new Manifest(rig.cluster.store(), name);
+    long epoch = manifest.read().lastEpoch();
+    assertThat(run("upgrade", name, "--capture", "none")).as(said).isZero();
+    resumeWith("b", 1);
+    Rig.eventually(() -> manifest.read().epoch(epoch).orElseThrow().commitChange() == 0);
+
+    assertThat(run("upgrade", name, "--repair", mended, "--apply")).as(said).isEqualTo(REFUSED);
+    assertThat(run(first)).as(said).isZero();
+    awaitRows("passed", "a|700", "b|1");
   }
 
   /**

@@ -3,14 +3,18 @@ package dev.reprise.faults.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.connect.sink.OpenRewind;
+import dev.reprise.connect.rewind.OldRewind;
 import dev.reprise.faults.rig.Cli;
 import dev.reprise.fixtures.PostgresServer;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -226,7 +230,7 @@ class RewindIT {
   }
 
   @Test
-  void aPipelineThatGoesOnShutsOutARewindThatHasStalled() throws Exception {
+  void noNewerRowOvertakesARewindThatHasStalled() throws Exception {
     var stock = new Stock("stalled", "all");
     stock.send(11);
     long epoch = stock.epoch() + 1;
@@ -244,19 +248,40 @@ class RewindIT {
     String sleepers = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
     Rig.eventually(() -> command.isDone() || !server.sql(sleepers).isEmpty());
     assertThat(command.isDone() ? command.get() : null).as("the command's end").isNull();
-    // The other places must take a fence too.
-    Store store = rig.cluster.store();
-    for (var output : rig.client.running(stock.name).outputs().entrySet()) {
-      new OpenRewind("other.rewind", output.getKey(), output.getValue(), "earlier")
-          .note(store, stock.name);
-    }
 
     rig.client.resume(stock.name);
-    stock.send(23);
-    assertThat(server.sql(sleepers)).isEmpty();
-    assertThat(command.get().exit()).isNotZero();
-    stock.assertEverywhere(12, 23);
-    assertThat(store.list(Layout.rewinds(stock.name), "")).isEmpty();
+
+    stock.put(23);
+    Rig.eventually(() -> stock.topic().equals(List.of(12, 23)));
+
+    assertThat(stock.rows()).containsExactly(12);
+    server.sql(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+    command.get().orThrow();
+    stock.send(31);
+    stock.assertEverywhere(12, 23, 31);
+    rig.client.cancel(stock.name);
+  }
+
+  @Test
+  void raisingTheLevelShutsOutTheRewindsThatAnEarlierReleaseLeftOpen() throws Exception {
+    var stock = new Stock("open", "all");
+    stock.send(11);
+    Store store = rig.cluster.store();
+    Submission running = rig.client.running(stock.name);
+    String publisher = running.uniqueName(store) + ".rewind";
+    for (var output : running.outputs().entrySet()) {
+      var note = new OldRewind(publisher, output.getKey(), output.getValue());
+      store.put(
+          Layout.rewinds("interrupted") + output.getKey(),
+          ByteBuffer.wrap(VersionedJson.seal(note)));
+    }
+
+    run("level", "--raise", Amendment.FIRST_LEVEL).orThrow();
+    assertThat(store.list(Layout.rewinds("interrupted"), "")).isEmpty();
+    assertThat(server.sql("SELECT publisher FROM reprise_epochs")).contains(publisher);
+    stock.send(21);
+    stock.assertEverywhere(11, 21);
     rig.client.cancel(stock.name);
   }
 
@@ -579,6 +604,12 @@ class RewindIT {
     run("restore", shared.name, "--republish", "--inputs-whole", "--tables", "rewind").orThrow();
     shared.send(31);
     assertThat(shared.rows()).containsExactly(11, 21, 31);
+
+    // The epoch that put the places back is no gap to a repair.
+    long restored =
+        new Manifest(store, shared.name).read().pedigree().restores().getLast().afterEpoch();
+    rig.client.stop(shared.name);
+    run("repair", shared.name, "--from-epoch", restored + 1, "-o", dir.resolve("mended")).orThrow();
   }
 
   private static Cli.Result run(Object... arguments) throws Exception {
@@ -649,6 +680,14 @@ class RewindIT {
 
     /** Returns their file, once they are published. */
     Path send(int... numbers) throws Exception {
+      Path file = put(numbers);
+      Rig.eventually(() -> rig.client.status(name).sourceRecords() == sent);
+      long epoch = epoch();
+      Rig.eventually(() -> rig.client.status(name).published() >= epoch);
+      return file;
+    }
+
+    Path put(int... numbers) throws IOException {
       Path hidden =
           Files.write(
               input.resolve(".next"),
@@ -659,12 +698,8 @@ class RewindIT {
                               : "{\"op\":\"c\",\"after\":{\"n\":%d}}")
                           .formatted(n % 10 == 0 ? n + 1 : n))
                   .toList());
-      Path file = Files.move(hidden, input.resolve(files++ + ".jsonl"));
       sent += numbers.length;
-      Rig.eventually(() -> rig.client.status(name).sourceRecords() == sent);
-      long epoch = epoch();
-      Rig.eventually(() -> rig.client.status(name).published() >= epoch);
-      return file;
+      return Files.move(hidden, input.resolve(files++ + ".jsonl"));
     }
 
     /**

@@ -287,8 +287,11 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
       throws SQLException, IOException {
     RowLoader loader = loader(own, epochs.getFirst().getFirst().schema());
 
+    boolean rewinds = epochs.getFirst().getFirst().rewinds();
     new RowBatches(
-            own, loader, (row, reason) -> refuse(own, publisher, row, loader.fit.schema(), reason))
+            own,
+            loader,
+            (row, reason) -> refuse(own, publisher, row, loader.fit.schema(), reason, rewinds))
         .load(epochs);
     if (!loader.fit.key().isEmpty()) {
       new RowChecksum(own, publisher).add(loader.checksumChange());
@@ -297,11 +300,17 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
   }
 
   private void refuse(
-      OwnTables own, String publisher, TableRow row, RowSchema schema, String reason)
+      OwnTables own,
+      String publisher,
+      TableRow row,
+      RowSchema schema,
+      String reason,
+      boolean rewinds)
       throws SQLException {
-    if (Output.rewinds(publisher)) {
+    if (rewinds) {
       throw new SQLException(
-          "the table %s refuses the earlier row %s: %s".formatted(url.table, row.id(), reason));
+          "the table %s refuses the earlier row %s: %s. Change the table so that it takes the row"
+              .formatted(url.table, row.id(), reason));
     } else if (!setsAside) {
       throw new SQLException(
           "the table %6$s refuses the row %s: %s. Change the table so that it takes the row, or have such rows go to the table %s: add refused=set-aside to the URL with `reprise upgrade %s --out %s=URL --redirect %5$s`"

@@ -10,15 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Finds in a fork's places the marks of relatives that the store no longer has. The fork's leader
- * would take them for signs of a restore.
+ * Finds in a fork's places the marks of the relatives that it takes over from. The fork stores
+ * them, or its leader would take those of a deleted relative for signs of a restore, and a later
+ * fork would take them for newer writes.
  */
-final class DeletedRelatives {
-  private DeletedRelatives() {}
+final class RelativesMarks {
+  private RelativesMarks() {}
 
   /**
-   * Returns those that the fork may write beside. Nothing says which records came with them, so
-   * that takes {@code republish}.
+   * Returns those that the fork may write beside. Nothing says which records came with a deleted
+   * relative's, so it is refused without {@code republish}.
    */
   static List<Stamp> check(
       ClusterClient client, Store store, History origin, Job fork, boolean republish)
@@ -30,6 +31,10 @@ final class DeletedRelatives {
             .toList();
     List<Stamp> found = new ArrayList<>();
     for (PlaceSurvey survey : PlaceSurvey.of(client::marks, store, origin, places)) {
+      if (republish) {
+        List<Stamp> lost = survey.foreign().stream().map(Footprint::stamp).toList();
+        survey.ofOtherForks(own).stream().filter(it -> !lost.contains(it)).forEach(found::add);
+      }
       for (Footprint footprint : survey.foreign()) {
         String relative = footprint.stamp().pipeline();
         if (!footprint.awaitsRestore(origin)

@@ -1,0 +1,382 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.client.ClusterClient;
+import dev.reprise.client.Job;
+import dev.reprise.client.RestoreChoice;
+import dev.reprise.client.TableChoice;
+import dev.reprise.client.Upgrade;
+import dev.reprise.cluster.keyed.Upserting;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Holds the commands that go back to a plain model, on real nodes. The pipeline steps back, is
+ * forked and is restored, each time with code that skips other rows, and its table loses commits.
+ * The table must be what the surviving history wrote, or else the output must have stopped. Without
+ * a loss, nothing may stop.
+ */
+@Tag("slow")
+class GoingBackModelTest {
+  private static final int STEPS = 5;
+  private static final TableChoice REWIND = new TableChoice(TableChoice.Mode.REWIND, null);
+
+  /**
+   * A backup, and the epoch that began just after it, before which {@code ranWith} had been run.
+   */
+  private record Saved(Path path, long epoch, List<Integer> ranWith) {}
+
+  @TempDir Path dir;
+  private Random random;
+  private TestCluster cluster;
+  private ClusterClient client;
+  private Upserting.Table table;
+  private String pipeline = "p";
+  private int skips = 2;
+  private int names;
+  private final List<Upserting.Row> input = new ArrayList<>();
+
+  /** For each row of the input, the parameter with which the surviving history ran it. */
+  private final List<Integer> ranWith = new ArrayList<>();
+
+  /** Those of {@link #pipeline}'s surviving history. */
+  private final List<Saved> saved = new ArrayList<>();
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("goingBackSeeds", 2));
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theTableIsWhatTheSurvivingHistoryWroteOrTheOutputHasStopped(long seed) throws Exception {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    submit();
+    int commits = 0;
+    for (int step = 0; step < STEPS; step++) {
+      save();
+      arrive();
+      commits = table.commits().size();
+      switch (random.nextInt(7)) {
+        case 0, 1 -> stepBack();
+        case 2 -> fork(change(0, false), TableChoice.USUAL);
+        case 3 -> forkFromEarlier();
+        case 4 -> replacePurgedFork();
+        case 5 -> replaceFork();
+        default -> restore();
+      }
+      settle();
+    }
+    lose(random.nextBoolean() ? commits : random.nextInt(commits));
+  }
+
+  /** Nothing puts the table back here, so the fork builds on all that came before its epoch. */
+  @ParameterizedTest
+  @CsvSource({"own, true", "own, false", "purged, true", "inherited, true", "inherited, false"})
+  void aForkStopsOnlyIfItsTableLacksAnEpochThatItDoesNotRunAgain(String earlier, boolean lacks)
+      throws Exception {
+    random = new Random(1);
+    submit();
+    int before = table.commits().size();
+    arrive();
+    if (earlier.equals("inherited")) {
+      fork(change(0, false), TableChoice.USUAL);
+      settle();
+    } else if (earlier.equals("purged")) {
+      client.purge(pipeline, Instant.EPOCH, Instant.now());
+      eventually(() -> history().epochs().stream().allMatch(it -> it.sizes().outputBytes() == 0));
+    }
+    long epoch = client.stop(pipeline).epoch() + 1;
+    int kept = lacks ? before : table.commits().size();
+    client.resume(pipeline);
+    arrive();
+    client.cancel(pipeline);
+    truncate(kept);
+
+    fork(change(epoch, true), new TableChoice(TableChoice.Mode.KEEP, null));
+    if (lacks) {
+      eventually(() -> client.status(pipeline).problem() != null || isPublished());
+      assertThat(client.status(pipeline).problem()).contains("had confirmed", "lost-until=1 ");
+    } else {
+      settle();
+    }
+  }
+
+  private void truncate(int commits) throws IOException {
+    List<Path> all = table.commits();
+    for (Path commit : all.subList(commits, all.size())) {
+      Files.delete(commit);
+    }
+  }
+
+  /** Its URL has an option that an earlier failover has left there, which must excuse no other. */
+  private void submit() throws Exception {
+    start();
+    table = new Upserting.Table(Files.createDirectory(dir.resolve("table")));
+    String url = "table://" + table.folder() + (random.nextBoolean() ? "?lost-until=9999" : "");
+    Job job = new Table(dir, Upserting.class).job(pipeline, url, "out");
+    client.submit(
+        new Job(
+            pipeline,
+            job.jar(),
+            Map.of("skips", "" + skips),
+            job.inputs(),
+            job.outputs(),
+            1,
+            Duration.ofMillis(100),
+            null));
+    arrive();
+  }
+
+  private void start() throws Exception {
+    cluster = new TestCluster(dir, 1);
+    client = cluster.client;
+  }
+
+  private Upgrade change(long fromEpoch, boolean republish) {
+    return change(fromEpoch, republish, Map.of());
+  }
+
+  private Upgrade change(long fromEpoch, boolean republish, Map<String, String> outputs) {
+    return new Upgrade(
+        null,
+        Map.of("skips", "" + skips),
+        Map.of(),
+        outputs,
+        0,
+        null,
+        it -> it,
+        List.of(),
+        fromEpoch,
+        republish,
+        List.of(),
+        List.of());
+  }
+
+  private void save() throws Exception {
+    Path path = dir.resolve("backup" + names++);
+    Restores.backUp(dir.resolve("store"), path);
+    long epoch = history().lastEpoch() + 1;
+    saved.add(new Saved(path, epoch, List.copyOf(ranWith)));
+  }
+
+  /** Takes the model back to any backup, and returns that. */
+  private Saved goBack() {
+    int index = random.nextInt(saved.size());
+    Saved to = saved.get(index);
+    saved.subList(index + 1, saved.size()).clear();
+    ranWith.clear();
+    ranWith.addAll(to.ranWith);
+    skips = random.nextInt(2, 6);
+    return to;
+  }
+
+  private static TableChoice rewindFrom(Saved backup) {
+    return new TableChoice(TableChoice.Mode.REWIND, backup.path.toString());
+  }
+
+  private void stepBack() throws Exception {
+    boolean stopped = random.nextBoolean();
+    if (stopped) {
+      client.stop(pipeline);
+    }
+    Saved to = goBack();
+    client.upgrade(pipeline, change(to.epoch, true), rewindFrom(to));
+    if (stopped) {
+      assertThat(table.rows()).isEqualTo(expected());
+      client.resume(pipeline);
+    }
+  }
+
+  private void fork(Upgrade change, TableChoice tables) throws IOException {
+    String parent = pipeline;
+    client.cancel(parent);
+    pipeline = "fork" + names++;
+    saved.clear();
+    client.fork(parent, pipeline, change, false, tables);
+  }
+
+  private void forkFromEarlier() throws Exception {
+    Saved to = goBack();
+    fork(change(to.epoch, true), rewindFrom(to));
+  }
+
+  /** Lets a fork write on and then cancels it, and returns its parent's last backup. */
+  private Saved runAndCancelAFork() throws Exception {
+    save();
+    Saved last = saved.getLast();
+    fork(change(0, false), TableChoice.USUAL);
+    arrive();
+    client.cancel(pipeline);
+    ranWith.subList(last.ranWith.size(), ranWith.size()).clear();
+    return last;
+  }
+
+  private void replaceFork() throws Exception {
+    String parent = pipeline;
+    Saved last = runAndCancelAFork();
+    pipeline = parent;
+    skips = random.nextInt(2, 6);
+    fork(change(0, true), rewindFrom(last));
+  }
+
+  /** Nothing says which files a purged fork read, so only the operator's word lets its rows go. */
+  private void replacePurgedFork() throws Exception {
+    String parent = pipeline;
+    Saved last = runAndCancelAFork();
+    client.purge(pipeline, Instant.EPOCH, Instant.now());
+    client.forget(pipeline);
+    pipeline = "fork" + names++;
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork(parent, pipeline, change(0, true), false, rewindFrom(last)))
+        .withMessageContaining("--inputs-whole");
+    client.fork(parent, pipeline, change(0, true), true, rewindFrom(last));
+  }
+
+  /** The pipeline stays stopped through it, so that it can be given other code before it runs. */
+  private void restore() throws Exception {
+    client.stop(pipeline);
+    save();
+    Saved to = saved.getLast();
+    client.resume(pipeline);
+    arrive();
+    cluster.close();
+    Restores.putBack(to.path, dir, false);
+    start();
+    ranWith.subList(to.ranWith.size(), ranWith.size()).clear();
+    client
+        .restorer()
+        .restore(pipeline, new RestoreChoice(Map.of(), Map.of(), true, true, false, REWIND));
+    assertThat(table.rows()).isEqualTo(expected());
+    skips = random.nextInt(2, 6);
+    client.upgrade(pipeline, change(0, false));
+    client.resume(pipeline);
+    saved.clear();
+  }
+
+  /** Takes the table back to so many commits, and then has one more row written. */
+  private void lose(int commits) throws Exception {
+    client.stop(pipeline);
+    truncate(commits);
+    client.resume(pipeline);
+    send(List.of(new Upserting.Row(0, unskipped())));
+    eventually(() -> isPublished() || client.status(pipeline).problem() != null);
+    String problem = client.status(pipeline).problem();
+    if (problem == null) {
+      assertThat(table.rows()).isEqualTo(expected());
+    } else {
+      assertThat(problem).contains("had confirmed");
+      makeLostRowsAgain(problem.replaceFirst(".*(lost-until=\\d+).*", "$1"));
+    }
+  }
+
+  /** One command accepts the loss, as the problem advises, and steps back. */
+  private void makeLostRowsAgain(String option) throws Exception {
+    if (saved.isEmpty()) {
+      return;
+    }
+    Saved to = goBack();
+    var change = change(to.epoch, true, Map.of("out", "table://" + table.folder() + "?" + option));
+    client.upgrade(pipeline, change.redirecting(List.of("out")), rewindFrom(to));
+    catchUp();
+    eventually(this::isPublished);
+    assertThat(table.rows()).isEqualTo(expected());
+  }
+
+  /** A value that no code skips, and that no row has had. */
+  private long unskipped() {
+    return 60L * input.size() + 1;
+  }
+
+  private void arrive() throws Exception {
+    List<Upserting.Row> rows =
+        new ArrayList<>(List.of(new Upserting.Row(100 + input.size(), unskipped())));
+    for (int i = 0; i < 5; i++) {
+      rows.add(new Upserting.Row(random.nextInt(1, 3 + input.size()), random.nextInt(1_000)));
+    }
+    send(rows);
+    settle();
+  }
+
+  private void send(List<Upserting.Row> rows) throws IOException {
+    input.addAll(rows);
+    Files.write(
+        dir.resolve("in/rows.jsonl"),
+        rows.stream().map(GoingBackModelTest::json).toList(),
+        CREATE,
+        APPEND);
+    catchUp();
+  }
+
+  private void catchUp() {
+    while (ranWith.size() < input.size()) {
+      ranWith.add(skips);
+    }
+  }
+
+  private void settle() throws Exception {
+    catchUp();
+    eventually(() -> {
+      assertThat(client.status(pipeline).problem()).isNull();
+      return isPublished();
+    });
+    assertThat(table.rows()).isEqualTo(expected());
+  }
+
+  private boolean isPublished() throws IOException {
+    History now = history();
+    long lastWithInput =
+        now.epochs().stream()
+            .filter(it -> it.sizes().events() > 0 || it.isRestored())
+            .mapToLong(it -> it.number())
+            .max()
+            .orElse(0);
+    return now.sourceRecords() == input.size() && now.published() >= lastWithInput;
+  }
+
+  private History history() throws IOException {
+    return new Manifest(cluster.store, pipeline).read();
+  }
+
+  private List<String> expected() {
+    Map<String, String> rows = new TreeMap<>();
+    for (int i = 0; i < ranWith.size(); i++) {
+      Upserting.Row row = input.get(i);
+      if (row.v() % ranWith.get(i) != 0) {
+        rows.put(row.k() + "}", json(row));
+      }
+    }
+    return List.copyOf(rows.values());
+  }
+
+  private static String json(Upserting.Row row) {
+    return "{\"k\":%d,\"v\":%d}".formatted(row.k(), row.v());
+  }
+}
