@@ -18,6 +18,19 @@ These were weighed on paper, unless they have numbers.
 - **A table of its own for the notes** would need rights that running pipelines' users may lack.
 - **Asking the server about every key** would slow the commonest tables, whose keys are `varchar(n)`, `uuid` or times. `KeyForms` knows what those do, and the loader asks only once a key is not kept as given.
 
+- **A trial for every row under any trigger** was built first, and made a table whose trigger leaves keys alone five times slower. Now the load itself shows whether a key changed, and is done again with trials only if one did.
+
+## Cost
+
+These are the seconds from `submit` until a table had 300,000 new keys, on three shared cores, from one run each.
+
+| Key | 0.6.0 | Now |
+|---|---|---|
+| `text` | 2.3 | 2.3 to 3.0 |
+| `varchar(20)` | 2.0 | 2.0 |
+| `citext` | 5.2 | 7.2 |
+| `text`, under a trigger that keeps it | 2.7 | 4.0; 12.6 with a trial for every row |
+
 ## What is left
 
 - A copy of a table, as in a backup, has no notes. A rewind that starts from it takes each row as written in the table's spelling.

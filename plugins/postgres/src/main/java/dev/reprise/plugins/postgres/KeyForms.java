@@ -64,7 +64,7 @@ final class KeyForms {
                 """,
                 table.oid());
     for (int i = 0; i < key.size(); i++) {
-      rules.add(triggered || loose.contains(key.get(i).name()) ? null : rule(field(i), key.get(i)));
+      rules.add(loose.contains(key.get(i).name()) ? null : rule(field(i), key.get(i)));
     }
   }
 
@@ -126,15 +126,15 @@ final class KeyForms {
   }
 
   boolean keepsAllAsGiven() {
-    return rules.stream().allMatch(AS_GIVEN::equals);
+    return !triggered && rules.stream().allMatch(AS_GIVEN::equals);
   }
 
-  /** Whether it is known without the server which row each key names. */
+  /** Whether it is known without the server which row each key names, triggers apart. */
   boolean areKnown() {
     return !rules.contains(null);
   }
 
-  /** Whether the table is known to store the row's key just as it is. */
+  /** Whether the columns are known to store the row's key just as it is. */
   boolean keepsAsGiven(TableRow row) {
     for (int i = 0; i < places.size(); i++) {
       Object value = row.values().get(places.get(i));

@@ -180,7 +180,7 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
         new KeyForms(own.connection(), table, ColumnFit.of(table, schema, url.option("id-column")));
     if (forms.keepsAllAsGiven()) {
       return null;
-    } else if (forms.areKnown() || rows.isEmpty()) {
+    } else if ((forms.areKnown() && !forms.triggered) || rows.isEmpty()) {
       return rows.stream().<@Nullable String>map(forms::knownName).toList();
     }
     var keys = new StoredKeys(own.connection(), loader(own, schema));

@@ -17,6 +17,9 @@ final class RowBatches {
   /** How much longer the server may be silent for each row of a statement. */
   private static final int MILLIS_A_ROW = 5;
 
+  /** The state of an upsert that meets a row which it has just written. */
+  private static final String ONE_ROW_TWICE = "21000";
+
   interface Refusal {
     void of(TableRow row, String reason) throws SQLException;
   }
@@ -87,6 +90,40 @@ final class RowBatches {
       return false;
     }
     Sql.run(connection, "SAVEPOINT as_given");
+    boolean loaded = loader.forms.triggered ? loadPastTriggers(batch) : loadAsGiven(batch);
+    Sql.run(connection, loaded ? "RELEASE as_given" : "ROLLBACK TO as_given; RELEASE as_given");
+    return loaded;
+  }
+
+  /** The load itself shows what they make of a row's key, so only deletions need a trial. */
+  private boolean loadPastTriggers(List<Epoch> batch) throws SQLException, IOException {
+    var deletions = new StoredKeys(connection, loader);
+    lastRows(batch)
+        .readInto(row -> {
+          if (RowSieve.deletes(row)) {
+            deletions.add(row);
+          }
+        });
+    deletions.finish();
+    loader.expectsKeysAsGiven = true;
+    try {
+      if (!deletions.areAsGiven() || !loadAsGiven(batch)) {
+        return false;
+      }
+    } catch (SQLException e) {
+      if (RowLoader.UNFORESEEN.equals(e.getSQLState()) || ONE_ROW_TWICE.equals(e.getSQLState())) {
+        return false;
+      }
+      throw e;
+    } finally {
+      loader.expectsKeysAsGiven = false;
+    }
+    Sql.run(connection, "DROP TABLE " + StoredKeys.TABLE);
+    return true;
+  }
+
+  /** If it returns false, what it has loaded must be rolled back. */
+  private boolean loadAsGiven(List<Epoch> batch) throws SQLException, IOException {
     boolean[] kept = {true};
     CopyWriter.Rows watched =
         receiver ->
@@ -97,8 +134,6 @@ final class RowBatches {
                     receiver.accept(row);
                   }
                 });
-    boolean loaded = loader.tryToLoad(watched, true) == null && kept[0];
-    Sql.run(connection, loaded ? "RELEASE as_given" : "ROLLBACK TO as_given; RELEASE as_given");
-    return loaded;
+    return loader.tryToLoad(watched, true) == null && kept[0];
   }
 }

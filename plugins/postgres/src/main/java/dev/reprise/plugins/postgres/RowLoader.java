@@ -30,6 +30,9 @@ final class RowLoader {
   /** The state of the refusal of a deletion that may not spread. */
   static final String SPREADS = "23R01";
 
+  /** The state of the failure of a load in which a trigger changed a key in an unforeseen way. */
+  static final String UNFORESEEN = "27R01";
+
   private static final String PARTS =
       "(SELECT ?::oid UNION SELECT relid FROM pg_partition_tree(?::oid::regclass)) parts (oid)";
 
@@ -47,6 +50,9 @@ final class RowLoader {
 
   /** What a row sets in the one that it replaces. */
   private final List<Column> replaced;
+
+  /** Whether triggers are expected to change no row's key, so that only deletions had a trial. */
+  boolean expectsKeysAsGiven;
 
   private int turn;
   private boolean deletes;
@@ -288,28 +294,36 @@ final class RowLoader {
    * that the trial of the triggers did not foresee could never be deleted.
    */
   private void summedUpsert() throws SQLException {
-    String foreseen =
-        forms.triggered
-            ? "(SELECT true FROM %s reprise_tried WHERE reprise_tried.reprise_name = %s LIMIT 1)"
-                .formatted(StoredKeys.TABLE, forms.nameIn("reprise_target"))
-            : "true";
+    String returned = "";
+    String unforeseen = "false";
+    if (forms.triggered) {
+      returned = each(fit.key(), ", reprise_target.%s", "");
+      unforeseen =
+          expectsKeysAsGiven
+              ? "EXISTS (SELECT %s FROM reprise_rows EXCEPT SELECT %1$s FROM %s WHERE NOT reprise_deleted)"
+                  .formatted(key, STAGING)
+              : "bool_or((SELECT true FROM %s k WHERE k.reprise_name = %s LIMIT 1) IS NULL)"
+                  .formatted(StoredKeys.TABLE, forms.nameIn("reprise_rows"));
+    }
     try (Statement statement = connection.createStatement()) {
       ResultSet found =
           statement.executeQuery(
-              "WITH reprise_rows AS (%s %s RETURNING %s AS hash, %s AS foreseen) SELECT %s, count(*) > count(foreseen) FROM reprise_rows"
+              "WITH reprise_rows AS (%s %s RETURNING %s AS reprise_hash%s) SELECT %s, %s FROM reprise_rows"
                   .formatted(
                       upsert(),
                       replaced.isEmpty()
                           ? ""
                           : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
                       hashOfRow(),
-                      foreseen,
-                      change("+ coalesce(sum(hash), 0)")));
+                      returned,
+                      change("+ coalesce(sum(reprise_hash), 0)"),
+                      unforeseen));
       if (found.next() && found.getBoolean(2)) {
         throw new SQLException(
             "a trigger changed a row's key in another way than it did in a trial, so no deletion"
                 + " could find that row. Have the triggers of the table itself, and of no"
-                + " partition, make each key from the row's values alone");
+                + " partition, make each key from the row's values alone",
+            UNFORESEEN);
       }
     }
   }

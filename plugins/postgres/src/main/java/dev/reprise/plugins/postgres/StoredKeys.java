@@ -139,6 +139,15 @@ final class StoredKeys {
     }
   }
 
+  /** Whether every key would be stored just as it was given. */
+  boolean areAsGiven() throws SQLException {
+    return Sql.texts(
+            connection,
+            "SELECT 1 FROM %s k WHERE %s <> %s LIMIT 1"
+                .formatted(TABLE, forms.spellingIn("k"), forms.spelling(i -> "reprise_given_" + i)))
+        .isEmpty();
+  }
+
   /** For each row, the name of the row that it names, or null if it was left out. */
   List<@Nullable String> names() throws SQLException {
     List<@Nullable String> names = Arrays.<@Nullable String>asList(new @Nullable String[asked]);

@@ -868,6 +868,24 @@ class PostgresSinkTest {
   }
 
   @Test
+  void theFirstKeyThatATriggerChangesMayBeADeletions() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (name text PRIMARY KEY, desk int NOT NULL, gone bool); INSERT INTO t VALUES ('ann', 1), ('bob', 2);
+        CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.name = lower(NEW.name); RETURN NEW; END';
+        CREATE TRIGGER tidy BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION tidy()
+        """);
+    var format = Format.<Login>rows().key("name").deletedIf(Login::gone);
+    publish(
+        sink("t"),
+        format,
+        Login.class,
+        List.of(new Login("bob", 2, true), new Login("cy", 3, false), new Login("di", 4, true)));
+    publish(sink("t"), format, Login.class, List.of(new Login("Ann", 1, true)));
+    assertThat(server.sql("SELECT name FROM t")).containsExactly("cy");
+  }
+
+  @Test
   void aTriggerThatActsOtherwiseInATrialStopsTheOutput() throws IOException {
     server.sql(
         """

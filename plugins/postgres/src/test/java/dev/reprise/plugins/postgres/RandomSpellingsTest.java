@@ -234,7 +234,7 @@ class RandomSpellingsTest {
       for (int longest : List.of(12, CHANGES)) {
         create(kind);
         publishInEpochs(kind, changes, states, longest, random, "seed " + seed);
-        ends.add(server.sql("SELECT k, v FROM t ORDER BY v"));
+        ends.add(server.sql("SELECT k, v FROM t WHERE v < 999 ORDER BY v"));
       }
       // The server keeps the scale of a number that it updates.
       if (kind != Kind.NUMERIC) {
@@ -253,7 +253,9 @@ class RandomSpellingsTest {
       String seed)
       throws IOException {
     try (Sink sink = sink()) {
-      publish(sink, "other", kind, List.of(change(kind.spellings.apply(ROWS).getLast(), 999, "o")));
+      List<?> others = kind.spellings.apply(ROWS);
+      Object other = longest == CHANGES ? others.getLast() : others.getFirst();
+      publish(sink, "other", kind, List.of(change(other, 999, "o")));
       for (int from = 0, to; from < CHANGES; from = to) {
         to = Math.min(CHANGES, from + 1 + random.nextInt(longest));
         List<TableRow> rows = new ArrayList<>(changes.subList(from, to));
