@@ -27,6 +27,20 @@ Moving just the last of all would be wrong: the table ignores a deletion of a sp
 
 The leader's table of keys takes at most an eighth of its heap. An epoch with more keys is gone through once for each range of hashes.
 
+## What it costs
+
+These are rough: 4 million records through one shuffle, with four tasks on one node and three cores of a shared machine. Each cell has the node's CPU seconds in two runs, which alternated between the releases. The pipeline does nothing else, so any real one pays a smaller share.
+
+| Output | 0.6.0 | With positions | More |
+|---|---|---|---|
+| A folder, with 10,000 keys, which shows the tasks' part alone | 2.41, 3.09 | 2.56, 3.40 | 6%, 10% |
+| The same, with every key distinct | 2.80, 2.87 | 2.99, 3.30 | 7%, 15% |
+| PostgreSQL, with 10,000 keys that each have one task | 4.41, 4.83 | 4.76, 5.26 | 8%, 9% |
+| The same, with every key written by every task | 3.58, 3.87 | 4.91, 4.52 | 37%, 17% |
+
+The time from submission to the end rose only in the last case, by 20% and 5%. There a part that has winners is read twice. A folder needs no order, but its parts keep their positions, since an epoch that waits may be redirected to a table.
+Kafka's loss of parallelism in a contested epoch was not measured.
+
 ## Where the work is skipped
 
 `SharedKeys` reads the plan. Positions travel only on the way to an output whose records have keys, and not even there in these cases:
