@@ -146,7 +146,7 @@ public final class EpochOrder {
     for (int round : List.of(IN_PLACE, WINNERS, DELETIONS)) {
       for (List<OutgoingPart> group : OutgoingPart.inGroups(parts)) {
         if (group.stream().anyMatch(it -> !lines(it, round).isEmpty())) {
-          group.forEach(it -> settled.add(it.only(Selection.of(round, lines(it, round)))));
+          group.forEach(it -> settled.add(it.only(ChosenLines.of(round, lines(it, round)))));
         }
       }
     }

@@ -47,7 +47,7 @@ public record OutgoingPart(
     Interleaving.@Nullable Place interleaved,
     boolean predatesIntents,
     @Nullable StoredObject positions,
-    @Nullable Selection selection) {
+    @Nullable ChosenLines selection) {
   private static final String COMPANION = ".messages";
 
   public OutgoingPart(
@@ -222,7 +222,7 @@ public record OutgoingPart(
   }
 
   /** Some of its lines, in the epoch's one share. Those of a later round have another name. */
-  OutgoingPart only(Selection lines) {
+  OutgoingPart only(ChosenLines lines) {
     String extension = OutputFile.extension(encoding);
     String own =
         lines.round() == 0

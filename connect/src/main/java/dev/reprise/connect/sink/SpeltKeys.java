@@ -80,7 +80,7 @@ final class SpeltKeys {
     });
     var buffer = new ByteWriter();
     for (var own : lines.entrySet()) {
-      OutgoingPart part = own.getKey().only(Selection.of(0, own.getValue()));
+      OutgoingPart part = own.getKey().only(ChosenLines.of(0, own.getValue()));
       part.pass(
           StagedOutput.read(store, part.object(), buffer),
           (id, message) -> {

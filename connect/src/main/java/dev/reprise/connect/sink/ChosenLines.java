@@ -9,9 +9,9 @@ import java.util.BitSet;
  * @param round 0 in the part's own place, or else higher the later they follow all such parts
  * @param lines a bit for each of the part's lines, in Base64
  */
-public record Selection(int round, String lines) {
-  static Selection of(int round, BitSet lines) {
-    return new Selection(round, Base64.getEncoder().encodeToString(lines.toByteArray()));
+public record ChosenLines(int round, String lines) {
+  static ChosenLines of(int round, BitSet lines) {
+    return new ChosenLines(round, Base64.getEncoder().encodeToString(lines.toByteArray()));
   }
 
   public BitSet toBits() {
