@@ -7,6 +7,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.LedgerSnapshot.Question;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -75,10 +76,14 @@ class SlowListingTest {
   }
 
   @Test
-  void aBacklogIsReadWhileABarrierWaitsForEqualObjects() throws Exception {
-    try (var run = new LocalPipeline(LENGTHS, "s3://slow/twins?follow=true")) {
-      run.start(1).commit();
-      assertThat(run.snapshots.getFirst().events()).isGreaterThan(100);
+  void aBacklogIsReadWhileEqualObjectsAsk() throws Exception {
+    try (var run = new LocalPipeline(LENGTHS, "s3://slow/twins?follow=true").start(1)) {
+      for (long read = 0; read < 1_000; read += run.snapshots.getFirst().events()) {
+        run.commit();
+      }
+      assertThat(run.snapshots.getFirst().questions())
+          .extracting(Question::file)
+          .containsExactly("b", "c");
     }
   }
 }
