@@ -13,7 +13,7 @@ import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.ImplicitCasts;
 import dev.reprise.sql.plan.types.SqlTypes;
-import dev.reprise.sql.runtime.functions.Overflow;
+import dev.reprise.sql.runtime.functions.OverflowGuard;
 import dev.reprise.sql.runtime.functions.TimePart;
 import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedType;
@@ -94,7 +94,7 @@ public record CallCode(JavaSource source, CastCode casts) {
           if (Stream.of(method.getParameterTypes()).anyMatch(TimeZone.class::equals)) {
             passed.add(casts.namedZone());
           }
-          if (Stream.of(method.getParameterTypes()).anyMatch(Overflow.class::equals)) {
+          if (Stream.of(method.getParameterTypes()).anyMatch(OverflowGuard.class::equals)) {
             passed.add(source.overflow(SqlTypes.of(SqlTypeName.BIGINT)));
           }
           return new JavaValue(

@@ -176,7 +176,7 @@ public final class CastCode {
     return fitted(source.overflow(type), decimal, type);
   }
 
-  /** The same with the code of an {@code Overflow}. */
+  /** The same with the code of an {@code OverflowGuard}. */
   public static JavaValue fitted(String overflow, JavaValue decimal, RelDataType type) {
     return JavaValue.nullable(
         "%s.fit(%s, %s, %s)".formatted(overflow, decimal, type.getPrecision(), type.getScale()),

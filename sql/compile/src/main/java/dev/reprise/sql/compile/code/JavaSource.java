@@ -61,11 +61,13 @@ public final class JavaSource {
     return rule.isIn(planVersion);
   }
 
-  /** The code of the {@code Overflow} for a value of this type at the place that is translated. */
+  /**
+   * The code of the {@code OverflowGuard} for a value of this type at the place that is translated.
+   */
   public String overflow(RelDataType type) {
     return follows(PlanRule.OVERFLOW_STOPS)
-        ? "new Overflow(" + quote(target(type)) + ")"
-        : "Overflow.SILENT";
+        ? "new OverflowGuard(" + quote(target(type)) + ")"
+        : "OverflowGuard.SILENT";
   }
 
   /** A type and the place that is being translated, in words for a message. */

@@ -7,7 +7,7 @@ import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.stateful.TotalsCode.Slot;
 import dev.reprise.sql.plan.types.SqlTypes;
-import dev.reprise.sql.runtime.functions.Overflow;
+import dev.reprise.sql.runtime.functions.OverflowGuard;
 import java.util.function.Supplier;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -40,7 +40,7 @@ record SumCode(
                 "DecimalMath.divide(%s, BigDecimal.valueOf(%s))"
                     .formatted(stored(sum), stored(count)))
             : JavaValue.notNull(
-                "Overflow.average(%s, %s, %s)"
+                "OverflowGuard.average(%s, %s, %s)"
                     .formatted(stored(sum), stored(carries), stored(count)),
                 BIGINT);
   }
@@ -70,7 +70,8 @@ record SumCode(
     // A running decimal may have more digits than any type has.
     JavaValue running =
         isDecimal()
-            ? CastCode.fitted("Overflow.SILENT", JavaValue.notNull(sum.toString(), result), result)
+            ? CastCode.fitted(
+                "OverflowGuard.SILENT", JavaValue.notNull(sum.toString(), result), result)
             : new JavaValue(sum.toString(), BIGINT);
     String fits =
         (carries == null ? "" : carries + " == 0 && ")
@@ -83,7 +84,7 @@ record SumCode(
         .add(
             new TotalsCode.Settling(
                 () -> stored(held) + " == null",
-                Overflow.complaint("a sum", source.target(range))));
+                OverflowGuard.complaint("a sum", source.target(range))));
     return () ->
         total("(%s == null ? %s : %1$s)".formatted(stored(held), stored(sum)), stored(null));
   }
@@ -111,8 +112,8 @@ record SumCode(
             Scripted.OPTIONAL_FIELD + "carries_" + number,
             BIGINT,
             "0",
-            "%s + %s + Overflow.carry(%s, %s, 1)");
-    totals.when(counts, "%s += Overflow.carry(%s, %s, w)".formatted(carries, sum, value));
+            "%s + %s + OverflowGuard.carry(%s, %s, 1)");
+    totals.when(counts, "%s += OverflowGuard.carry(%s, %s, w)".formatted(carries, sum, value));
     return carries;
   }
 

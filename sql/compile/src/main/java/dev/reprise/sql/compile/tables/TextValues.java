@@ -38,7 +38,7 @@ record TextValues(Translation translation, char beforeTime, boolean ignoresError
   /** A decimal with too many digits for its column is a parse error. */
   JavaValue fitted(JavaValue decimal, RelDataType type) {
     return ignoresErrors
-        ? CastCode.fitted("Overflow.SILENT", decimal, type)
+        ? CastCode.fitted("OverflowGuard.SILENT", decimal, type)
         : CastCode.fitted(translation.source(), decimal, type);
   }
 

@@ -11,7 +11,7 @@ public final class MathFunctions {
   private MathFunctions() {}
 
   @SqlFunction("ABS(BIGINT) BIGINT")
-  public static long abs(long x, Overflow overflow) {
+  public static long abs(long x, OverflowGuard overflow) {
     return x < 0 ? overflow.subtract(0, x) : x;
   }
 
@@ -79,7 +79,7 @@ public final class MathFunctions {
   }
 
   @SqlFunction("ROUND(BIGINT, INT) BIGINT")
-  public static long round(long x, int places, Overflow overflow) {
+  public static long round(long x, int places, OverflowGuard overflow) {
     return overflow.within(round(BigDecimal.valueOf(x), places), Long.SIZE).longValue();
   }
 

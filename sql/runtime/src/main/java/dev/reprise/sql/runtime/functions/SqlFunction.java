@@ -11,9 +11,9 @@ import java.lang.annotation.Target;
  *
  * <p>A NULL argument gives NULL without a call, unless its parameter is nullable. A last parameter
  * of the type {@link java.time.zone.ZoneRules} is given the script's time zone, and one of the type
- * {@link Overflow} the call's. A pattern, such as a {@link Regex} or a {@link TimeFormat}, is made
- * from its text by {@code of}, only once if that is a literal. A decimal result is fitted to the
- * call's type by the caller.
+ * {@link OverflowGuard} the call's. A pattern, such as a {@link Regex} or a {@link TimeFormat}, is
+ * made from its text by {@code of}, only once if that is a literal. A decimal result is fitted to
+ * the call's type by the caller.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)

@@ -147,13 +147,13 @@ public final class TimeText {
   }
 
   @SqlFunction("FROM_UNIXTIME(BIGINT) STRING")
-  public static String fromUnixTime(long seconds, ZoneRules zone, Overflow overflow) {
+  public static String fromUnixTime(long seconds, ZoneRules zone, OverflowGuard overflow) {
     return fromUnixTime(seconds, SECONDS, zone, TimeZone.getTimeZone(ZoneOffset.UTC), overflow);
   }
 
   @SqlFunction("FROM_UNIXTIME(BIGINT, STRING) STRING")
   public static String fromUnixTime(
-      long seconds, String pattern, ZoneRules zone, TimeZone named, Overflow overflow) {
+      long seconds, String pattern, ZoneRules zone, TimeZone named, OverflowGuard overflow) {
     long millis = overflow.multiply(seconds, 1000);
     TimeZone stored = TimeZone.getTimeZone(zone.getOffset(Instant.ofEpochMilli(millis)));
     // The JDK's zone has the names, but the stored rules decide the time.

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param target the type and the expression's place, in words. If it is null nothing stops: as in
  *     Flink, whole numbers wrap around and a decimal becomes NULL
  */
-public record Overflow(@Nullable String target) {
-  public static final Overflow SILENT = new Overflow(null);
+public record OverflowGuard(@Nullable String target) {
+  public static final OverflowGuard SILENT = new OverflowGuard(null);
 
   public long add(long a, long b) {
     long sum = a + b;
