@@ -391,7 +391,8 @@ class RepairsIT {
 
     assertThat(repair(script.formatted(10))).as(said).isEqualTo(CANNOT_VERIFY);
     assertThat(said)
-        .contains("texts gets the right value for 2", "uuids has keys", "picky has set 1 of");
+        .contains(
+            "texts gets the right value for 2", "uuids has one row for", "picky has set 1 of");
     awaitRows("texts", id + "|50");
     awaitRows("uuids", id + "|5");
   }
