@@ -226,7 +226,8 @@ class SharedKeysModelTest {
     for (Place place : List.of(table, topic, rewound)) {
       assertThat(place.values).isEqualTo(right.values);
     }
-    assertThat(topic.ids).hasSameSizeAs(writes).isEqualTo(rewound.ids).containsAll(table.ids);
+    assertThat(topic.ids).hasSameSizeAs(writes).isEqualTo(rewound.ids);
+    assertThat(table.ids).allMatch(topic.ids::contains);
   }
 
   private static List<Write> draw(Random random, Path folder) throws IOException {
