@@ -26,3 +26,18 @@ Expiry's clock is the wall clock less a number that is fixed for each attempt. T
 - **A number for each task** would need no message, but an operator that an upgrade adds has no snapshot, and its dates must agree with the others'.
 - **Timers on that clock** would spare each key one needless visit after a stop. But production, trials and the test kit each fire timers, and a script must still run on nodes of 0.6.0. So a timer stays on the wall clock, and sets itself again if it is early.
 - **A frozen cluster** was missed at first. With all nodes suspended for 20 s, the attempt carried on and its state expired. The leader now ends such an attempt without a commit.
+
+## Cost
+
+These are one node's seconds of processor time, three runs each, on three cores of a busy machine. The first run of the first row includes warming up. The two builds also differ in their engines.
+
+| Script | Lifetime | 0.6.0 | Now |
+|---|---|---|---|
+| A join of 3M rows with 1M | None | 11.5, 6.2, 4.2 | 14.1, 7.6, 6.4 |
+| The same | 1 h | 15.3, 13.5, 13.1 | 21.3, 14.7, 13.9 |
+| A sum of 3M rows by 1M keys | None | 2.9, 3.3, 3.6 | 4.5, 3.4, 3.1 |
+| The same | 1 h | 8.4, 8.3, 8.6 | 7.9, 8.7, 8.5 |
+| 3M scans of 5 distinct regions, joined with 2,000 depots each, and counted | 16 s | 10.2, 10.1, 9.2 | 3.5, 3.4, 4.1 |
+| The same with a second join in place of the count | 16 s | 9.6, 9.3, 10.5 | 4.0, 3.9, 3.8 |
+
+The first row looked like a loss, so both compilers' jars were run in turn on one node. After the first round, 0.6.0's took 5.6, 7.2, 7.4, 3.8, 5.3 and 4.7 s, and the new one's 6.3, 5.8, 4.3, 4.2, 4.8 and 4.6 s.

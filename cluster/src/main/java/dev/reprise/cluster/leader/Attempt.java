@@ -396,7 +396,7 @@ final class Attempt {
         && Stream.concat(
                 history.snapshots().stream(),
                 nodes.values().stream()
-                    .flatMap(it -> Stream.ofNullable(it.checkpoint).flatMap(List::stream)))
+                    .flatMap(it -> it.checkpoint == null ? Stream.of() : it.checkpoint.stream()))
             .anyMatch(it -> RunningClock.countsFor(it, level));
   }
 
