@@ -13,7 +13,7 @@
 
 **Tests.** `RewindIT`'s `noRowOfAnEarlierForkIsTakenBackWhoseFileHasGone`, `noRowIsTakenBackThatAwaitsPublishingAndWhoseFileHasGone` and `noRowIsTakenBackWhoseFileWasOverwritten` were each seen to fail without the fix. `IcebergTableTest.anExpiredSnapshotIsALossUnlessAllOfItWasRead` covers the snapshot. Nothing tests a relative that has forgotten files.
 
-**Still open.** A fork that has left the store has no record of its files: see the case `fork-deletes-rows-of-a-purged-fork.sh`. No fix was tried. Its marks stay in the place, so to refuse because of them would bar every later rewind there.
+**What is left.** A fork that has left the store has no record of its files, so [the operator must vouch for them](fork-deletes-rows-of-a-purged-fork.md).
 A plan has only the checksum of a file's last 256 bytes, so an edit that keeps those in place passes. So does a file that is deleted while the command runs.
 
 **Cost.** A bounded file that was mended since the submission must be named in `lost=`. If any file has changed, the command itself must reach the folder. An input's server must answer. Every pipeline's manifest is read once more.

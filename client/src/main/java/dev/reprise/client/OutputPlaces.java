@@ -64,7 +64,13 @@ record OutputPlaces(History history, Set<String> urls) {
   }
 
   private static boolean hasOutput(History history) {
-    return history.epochs().stream().anyMatch(epoch -> epoch.sizes().outputBytes() > 0);
+    return history.epochs().stream().anyMatch(epoch -> epoch.sizes().outputBytes() > 0)
+        || awaitsRewind(history);
+  }
+
+  /** Whether it has committed changes that put a place back, and has yet to publish them. */
+  static boolean awaitsRewind(History history) {
+    return history.amendments().values().stream().anyMatch(it -> !it.objects().isEmpty());
   }
 
   /**

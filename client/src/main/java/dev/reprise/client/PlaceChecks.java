@@ -52,6 +52,9 @@ final class PlaceChecks {
    */
   List<Stamp> checkUrls(boolean inputsWhole) throws IOException {
     checkRepublishing();
+    if (upgrade.goesBack) {
+      checkNoRewindWaits();
+    }
     if (!change.republish()) {
       checkRedirects();
     }
@@ -101,6 +104,26 @@ final class PlaceChecks {
       throw new IllegalArgumentException(
           "%s has yet to publish all that it committed, and the fork's newer records would reach %s first. Wait until it has, as `reprise status %s` shows, or send that output elsewhere with `reprise upgrade %s --out NAME=URL --redirect NAME`"
               .formatted(parent, shared, parent, parent));
+    }
+  }
+
+  /** A relative goes on trying to put a place back even once it has been cancelled. */
+  private void checkNoRewindWaits() throws IOException {
+    for (OutputPlaces relative : OutputPlaces.ofRelatives(store, job.inputs(), history)) {
+      History its = relative.history();
+      if (OutputPlaces.awaitsRewind(its)
+          && client.status(relative.pipeline()).published()
+              < its.amendments().keySet().stream().reduce(0L, Math::max)
+          && its.version().submission().outputs().values().stream()
+              .map(OutputPlaces::locate)
+              .anyMatch(it ->
+                  job.outputs().values().stream()
+                      .map(OutputPlaces::locate)
+                      .anyMatch(it::mayBeOnItsServer))) {
+        throw new IllegalArgumentException(
+            "%s has yet to put one of these places back, and would then overwrite newer rows. Wait until it has, as `reprise status %1$s` shows, or send its output to a folder with `reprise upgrade %1$s --out NAME=URL --redirect NAME`"
+                .formatted(relative.pipeline()));
+      }
     }
   }
 

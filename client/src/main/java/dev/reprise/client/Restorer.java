@@ -129,21 +129,20 @@ public final class Restorer {
       var request = new RestoreCheck(client, store, history).request(choice, redirected, tables);
       holdForAFork(name, history);
       PipelineStatus status =
-          tables.isNeeded() ? rewind(history, request, tables) : client.ask(request);
+          tables.isNeeded() ? askWithRewinds(history, request, tables) : client.ask(request);
       if (!history.ended()) { // A fork may need them.
         SavedTable.deleteAll(store, name);
       }
-      return status;
+      return tables.isNeeded() ? tables.awaitPublished(name, history.lastEpoch() + 1) : status;
     });
   }
 
-  /** Asks for a restore whose first epoch puts places back, and waits until that is out. */
-  private PipelineStatus rewind(History history, Request.Restore request, TableRewind tables)
-      throws IOException {
-    long epoch = history.lastEpoch() + 1;
+  /** Asks for a restore whose first epoch puts places back. */
+  private PipelineStatus askWithRewinds(
+      History history, Request.Restore request, TableRewind tables) throws IOException {
     Amendment staged;
     try {
-      staged = tables.stage(history, epoch);
+      staged = tables.stage(history, history.lastEpoch() + 1);
     } catch (IOException e) {
       tables.discard();
       throw e;
@@ -152,14 +151,13 @@ public final class Restorer {
         new Amendment(
             staged.rewinds(), staged.prerequisites(), List.of(), history.departedRecords());
     try {
-      client.ask(
+      return client.ask(
           new Request.Restore(
               request.pipeline(), request.seenVersion(), request.restore(), amendment));
     } catch (ClusterClient.Outdated e) {
       tables.discard();
       throw e;
     }
-    return tables.awaitPublished(request.pipeline(), epoch);
   }
 
   /** A restore has its own check of followed files. */

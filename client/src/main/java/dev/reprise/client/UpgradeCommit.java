@@ -139,7 +139,8 @@ final class UpgradeCommit {
     if (origin != null && client.overview().level() >= Amendment.FIRST_LEVEL) {
       rewindEpoch = upgrade.forks ? 1 : atRest.lastEpoch() + 1;
       Amendment all = upgrade.amendment(tables.stage(atRest, rewindEpoch), origin);
-      origin = origin.amended(all, tables.isNeeded() && !upgrade.forks ? atRest.switches() : null);
+      origin =
+          (tables.isNeeded() && !upgrade.forks ? origin.onlyWhile(atRest) : origin).amended(all);
     }
   }
 

@@ -96,8 +96,13 @@ public sealed interface Request {
       this(name, plan, snapshots, afterEpoch, null, null);
     }
 
-    public Origin amended(Amendment by, @Nullable Long switches) {
-      return new Origin(name, plan, snapshots, afterEpoch, by, switches);
+    public Origin amended(Amendment by) {
+      return new Origin(name, plan, snapshots, afterEpoch, by, whileStopped);
+    }
+
+    /** The same, which holds only while a pipeline that is stopped stays as it is. */
+    public Origin onlyWhile(History stopped) {
+      return new Origin(name, plan, snapshots, stopped.lastEpoch(), amendment, stopped.switches());
     }
   }
 

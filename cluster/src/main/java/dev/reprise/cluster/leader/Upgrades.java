@@ -48,7 +48,7 @@ final class Upgrades {
           .formatted(upgrade.pipeline(), written.keyGroups(), upgrade.plan().keyGroups());
     }
     Long after = upgrade.origin() == null ? null : upgrade.origin().afterEpoch();
-    if (after != null && after != history.lastEpoch()) {
+    if (after != null && after != history.lastEpoch() && !hasGoneOn(upgrade.origin(), history)) {
       return RepairedState.outdated(upgrade.pipeline(), after, history.lastEpoch());
     }
     return upgrade.origin() != null || history.lastEpoch() == 0
@@ -61,15 +61,22 @@ final class Upgrades {
             upgrade.dropped());
   }
 
+  /** Whether a pipeline that had to stay stopped has not. A command then prepares it again. */
+  private static boolean hasGoneOn(Request.@Nullable Origin origin, History history) {
+    return origin != null
+        && origin.whileStopped() != null
+        && !origin.equals(origin.onlyWhile(history));
+  }
+
   /** What has happened that the client's plan and its trial of the state took no account of. */
   static @Nullable String news(Request.Upgrade upgrade, History history) {
     Request.Seen seen = upgrade.seen();
     Version current = history.version();
-    Long switches = upgrade.origin() == null ? null : upgrade.origin().whileStopped();
+
     if (made(upgrade.id(), history)) {
       return null;
-    } else if (switches != null && switches != history.switches()) {
-      return "it was resumed";
+    } else if (hasGoneOn(upgrade.origin(), history)) {
+      return "it went on after its places were read";
     } else if (current.width() != seen.width()) {
       return "it was rescaled";
     } else if (seen.attempt() < current.firstAttempt()
@@ -119,8 +126,7 @@ final class Upgrades {
     List<TaskSnapshot> snapshots =
         history.snapshots().stream().map(TaskSnapshot::unchanged).toList();
     String name = Epoch.startOf(history.lastEpoch() + 1, same.submission().name());
-    var origin =
-        new Request.Origin(name, history.committed().plan(), snapshots).amended(amendment, null);
+    var origin = new Request.Origin(name, history.committed().plan(), snapshots).amended(amendment);
     long attempt = Math.max(history.attempt(), restore.afterAttempt()) + 1;
     var next = new Version(attempt, same.request(), same.submission(), same.plan());
     return withNoEvents(origin, snapshots, next, restore.timeline(), history, nowMillis);

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Upserts the rows whose values are no multiples of the parameter "skips". As a connector, it keeps
- * a table as a folder of numbered commits, so a test can have it lose its last ones.
+ * a table as a folder of numbered commits, so a test can have it lose its last ones. It takes no
+ * rows while that folder has a file "locked".
  */
 public final class Upserting implements PipelineDefinition, Connector {
   public record Row(long k, long v) {}
@@ -100,6 +101,9 @@ public final class Upserting implements PipelineDefinition, Connector {
     @Override
     public void publishAll(@Nullable PublishedEpoch after, List<Output> outputs)
         throws IOException {
+      if (Files.exists(folder.resolve("locked"))) {
+        throw new IOException("the table is locked");
+      }
       List<Path> seen = commits();
       Output last = outputs.getLast();
       if (!Objects.equals(after, lastIn(seen, last.publisher()))) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Pedigree;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.StagedPart;
@@ -112,6 +114,31 @@ class UpgradesTest {
 
     assertThat(Upgrades.refusal(upgrade(now, otherCode(Map.of("in", "/tuesday"))), now))
         .contains("from before it was dropped");
+  }
+
+  @Test
+  void aRestorePutsBackThePlaceOfAPipelineThatWasCancelledWithOutputLeft() throws IOException {
+    var task = new TaskSnapshot("in", 0, 0, List.of(), List.of(), List.of(), 5, 0, true);
+    History history =
+        after(
+            after(STARTED, new Entry.EpochCommitted(1, 1, 0, List.of(task))),
+            new Entry.Cancelled());
+    var part = new StagedPart("out", 0, new StoredObject("part", 0, 0), 1);
+    var amendment =
+        new Amendment(
+            Map.of("out", new Amendment.Rewind(null, List.of(part))), List.of(), List.of(), 0);
+    var restore = new Pedigree.Restore("anew", 1, 70, List.of(), List.of(), List.of(), List.of());
+    List<Entry> entries = Upgrades.afterRestore(restore, amendment, history, 0);
+    history = after(history, new Entry.Restored(restore));
+    for (Entry entry : entries) {
+      history = after(history, entry);
+    }
+
+    assertThat(history.amendment(2)).isEqualTo(amendment);
+    assertThat(history.state()).isEqualTo(History.State.CANCELLED);
+    assertThat(history.drained()).isTrue();
+    assertThat(history.attempt()).isEqualTo(71);
+    assertThat(history.adjoins(1, 3)).isTrue();
   }
 
   @Test

@@ -25,9 +25,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,6 +129,33 @@ class GoingBackModelTest {
     } else {
       settle();
     }
+  }
+
+  @Test
+  void aForkThatIsCancelledBeforeItsRewindIsOutKeepsOthersFromItsTable() throws Exception {
+    random = new Random(1);
+    submit();
+    save();
+    arrive();
+    client.cancel("p");
+    Saved to = goBack();
+    Path lock = Files.createFile(table.folder().resolve("locked"));
+    var command =
+        new FutureTask<>(
+            () -> client.fork("p", "q", change(to.epoch, true), false, rewindFrom(to)));
+    Thread.startVirtualThread(command);
+    eventually(() -> new Manifest(cluster.store, "q").read().lastEpoch() > 0);
+    Thread.startVirtualThread(new FutureTask<>(() -> client.cancel("q")));
+    eventually(() -> new Manifest(cluster.store, "q").read().ended());
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("p", "r", change(to.epoch, true), false, rewindFrom(to)))
+        .withMessageContaining("q has yet to put");
+    Files.delete(lock);
+    command.get();
+    client.await("q");
+    fork(change(to.epoch, true), rewindFrom(to));
+    settle();
   }
 
   private void truncate(int commits) throws IOException {

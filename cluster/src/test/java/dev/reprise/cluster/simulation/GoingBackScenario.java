@@ -165,7 +165,7 @@ final class GoingBackScenario {
     }
     String id = request(to.rows);
     Request.Origin origin =
-        copy(to.history, id).amended(rewindTo(to.rows, atRest.lastEpoch() + 1), atRest.switches());
+        copy(to.history, id).amended(rewindTo(to.rows, atRest.lastEpoch() + 1)).onlyWhile(atRest);
     pass();
     if (time.chance(0.2)) { // Somebody resumes it while the command is on its way.
       switchTo(false);
@@ -225,8 +225,8 @@ final class GoingBackScenario {
       String id = request(to == null ? surviving : to.rows);
       Request.Origin origin =
           to == null
-              ? copy(ended, id).amended(carryingOn(parent, ended), null)
-              : copy(to.history, id).amended(rewindTo(to.rows, 1), null);
+              ? copy(ended, id).amended(carryingOn(parent, ended))
+              : copy(to.history, id).amended(rewindTo(to.rows, 1));
       pass();
       watch();
       pasts.clear();

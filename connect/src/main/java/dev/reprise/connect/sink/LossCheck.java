@@ -1,6 +1,7 @@
 package dev.reprise.connect.sink;
 
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.store.Location;
 import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Deliveries;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,8 @@ final class LossCheck {
   static void refuseIfLacking(
       CommittedParts next, String committedUrl, Amendment.Prerequisite needed, long has)
       throws LostEpoch {
-    if (!needed.isMetBy(has)) {
+    boolean movedAway = has == 0 && !Location.of(committedUrl).mayBe(Location.of(next.to().url()));
+    if (!needed.isMetBy(has) && !movedAway) {
       String lost = "epoch %d of %s".formatted(needed.epoch(), needed.pipeline());
       refuseUnlessExcused(next.to(), next.epoch(), committedUrl, lost, has, "");
     }
