@@ -17,7 +17,8 @@ A row's time of writing is set once and travels with it, and every copy's deadli
 | What does a renewal do that finds nothing? | Count as a new row, nothing, or bring the row back quietly | It brings the row back where that is exact, and otherwise does nothing. |
 | How coarse are deadlines? | An eighth of the lifetime everywhere, or only where they travel | Only there. A lone deduplication for 24 hours should not last for 27. |
 
-**A wrong guess.** At first a renewal that found nothing counted as a new row. Random queries that 0.6.0 compiled were upgraded in mid-run, and 3 of 30 then gave a row twice: the renewals met state that 0.6.0 had failed to renew.
+**A wrong guess.** Random queries that 0.6.0 compiled were upgraded in mid-run, and 4 of 30 then differed, 3 by giving a row twice. At that time a renewal that found nothing counted as a new row, which seemed to be the cause. With that changed, 5 of 30 differ, and 3 still give a row twice.
+Each fails within a lifetime of the upgrade, in an operator after a join, which 0.6.0 had not been renewing. So that state probably expires before its first renewal. A further lifetime for all such state should cover that, but would keep idle rows for twice as long. It was not tried.
 
 ## Stops
 
