@@ -11,6 +11,9 @@ SELECT k, COUNT(*), COUNT(n), SUM(n), AVG(n), MIN(n), MAX(s), SUM(p), AVG(p), MI
 SELECT k, COUNT(*), COUNT(n), SUM(n), AVG(n), MIN(n), MAX(n), MIN(s), MAX(s), SUM(p), AVG(p), MIN(p) FROM c GROUP BY k
 
 -- group-of-other-types
+SELECT s, SUM(CAST(MOD(n, 3) - 1 AS TINYINT)), AVG(CAST(n AS SMALLINT)), SUM(CAST(n AS DOUBLE)), AVG(CAST(n AS FLOAT)), MAX(CAST(n AS DOUBLE)), MIN(n > 3), COUNT(DISTINCT n > 3) FROM c GROUP BY s
+
+-- group-of-other-types-in-first-plan
 SELECT s, SUM(CAST(n * 20 AS TINYINT)), AVG(CAST(n AS SMALLINT)), SUM(CAST(n AS DOUBLE)), AVG(CAST(n AS FLOAT)), MAX(CAST(n AS DOUBLE)), MIN(n > 3), COUNT(DISTINCT n > 3) FROM c GROUP BY s
 
 -- group-of-everything
@@ -291,6 +294,11 @@ SELECT id, total, COUNT(*) OVER (PARTITION BY s ORDER BY ts) FROM (SELECT *, SUM
 SELECT id FROM t LIMIT 3
 
 -- plain-untidy-json
+SELECT * FROM untidy_json
+-- Flink is asked:
+SELECT id, n, s, p, b, CAST(DATE_FORMAT(ts, 'yyyy-MM-dd HH:mm:ss.SSS') AS TIMESTAMP(3)) AS ts, d FROM untidy_json
+
+-- plain-untidy-json-in-first-plan
 SELECT * FROM untidy_json
 
 -- plain-untidy-csv

@@ -32,9 +32,15 @@ final class Corpus {
         WITH ('connector' = 'filesystem', 'path' = 'FOLDER', 'format' = 'FORMAT', 'FORMAT.ignore-parse-errors' = 'true')
       """;
 
-  /** The blocks in which Flink wraps a number around, or makes NULL of it. */
+  /**
+   * The expressions in which Flink wraps a number around, or makes NULL of it, as only the first
+   * plan version does. The newest is asked about numbers that stay in range.
+   */
   private static final Set<String> OVERFLOWING =
-      Set.of("arithmetic", "decimals", "rounding", "casts-of-numbers", "group-of-other-types");
+      Set.of("arithmetic", "decimals", "rounding", "casts-of-numbers");
+
+  /** Ends the name of a query in which only the first plan version does as Flink does. */
+  static final String FIRST_PLAN = "-in-first-plan";
 
   private Corpus() {}
 
@@ -45,14 +51,15 @@ final class Corpus {
 
   static List<Question> expressions(Path dir) throws IOException {
     List<Question> questions = new ArrayList<>();
-    Path values = SampleTables.folderOf(dir.resolve("v"), read("values.jsonl").lines().toList());
-    List<String> setup =
-        List.of(
-            "SET 'table.local-time-zone' = 'Europe/Paris'", VALUES + SampleTables.options(values));
+    List<String> extreme = tableOfValues(dir, "values");
+    List<String> moderate = tableOfValues(dir, "moderate-values");
     blocks("expressions.sql")
         .forEach((name, text) -> {
           String query = text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v"));
-          questions.add(new Question(name, setup, query, query, planVersion(name)));
+          if (OVERFLOWING.contains(name)) {
+            questions.add(new Question(name + FIRST_PLAN, extreme, query, query, PlanRule.FIRST));
+          }
+          questions.add(new Question(name, OVERFLOWING.contains(name) ? moderate : extreme, query));
         });
     questions.addAll(Spellings.questions(dir));
 
@@ -79,13 +86,15 @@ final class Corpus {
                   before,
                   query,
                   versions.size() == 1 ? query : versions.getLast(),
-                  planVersion(name)));
+                  name.endsWith(FIRST_PLAN) ? PlanRule.FIRST : PlanRule.CURRENT));
         });
     return questions;
   }
 
-  private static int planVersion(String block) {
-    return OVERFLOWING.contains(block) ? PlanRule.FIRST : PlanRule.CURRENT;
+  private static List<String> tableOfValues(Path dir, String name) throws IOException {
+    Path rows = SampleTables.folderOf(dir.resolve(name), read(name + ".jsonl").lines().toList());
+    return List.of(
+        "SET 'table.local-time-zone' = 'Europe/Paris'", VALUES + SampleTables.options(rows));
   }
 
   private static Map<String, String> blocks(String file) throws IOException {

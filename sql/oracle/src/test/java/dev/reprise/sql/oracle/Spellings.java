@@ -96,24 +96,28 @@ final class Spellings {
                     ".*TIMESTAMP\\(.*:\"[-\\d]{10} [:\\d]{8}[.\\d]*\"}|.*_LTZ.*:\"[-\\d]{10}"
                         + " .*Z\"}"))
             .toList();
-    return List.of(
-        question(
-            "json-times",
-            SampleTables.folderOf(
-                dir.resolve("spelt-times"),
-                Collections.nCopies(150, times).stream().flatMap(List::stream).toList()),
-            all,
-            ", 'json.ignore-parse-errors' = 'false'"),
-        question("json", jsonFolder, all, ""),
-        question(
-            "json-iso",
-            SampleTables.folderOf(
-                dir.resolve("spelt-iso"),
-                json.stream().map(it -> it.replaceAll("(-\\d\\d) (\\d\\d:)", "$1T$2")).toList()),
-            all,
-            ", 'json.timestamp-format.standard' = 'ISO-8601'"),
-        question("csv", csvFolder, SCALARS, ""),
-        question("csv-null", csvFolder, SCALARS, ", 'csv.null-literal' = 'null'"));
+    return Stream.of(
+            inEachPlan(
+                "json-times",
+                SampleTables.folderOf(
+                    dir.resolve("spelt-times"),
+                    Collections.nCopies(150, times).stream().flatMap(List::stream).toList()),
+                all,
+                ", 'json.ignore-parse-errors' = 'false'"),
+            inEachPlan("json", jsonFolder, all, ""),
+            inEachPlan(
+                "json-iso",
+                SampleTables.folderOf(
+                    dir.resolve("spelt-iso"),
+                    json.stream()
+                        .map(it -> it.replaceAll("(-\\d\\d) (\\d\\d:)", "$1T$2"))
+                        .toList()),
+                all,
+                ", 'json.timestamp-format.standard' = 'ISO-8601'"),
+            inEachPlan("csv", csvFolder, SCALARS, ""),
+            inEachPlan("csv-null", csvFolder, SCALARS, ", 'csv.null-literal' = 'null'"))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /**
@@ -136,13 +140,17 @@ final class Spellings {
             : text.contains("4.0]");
   }
 
-  private static Question question(String name, Path folder, List<String> types, String options) {
+  private static List<Question> inEachPlan(
+      String name, Path folder, List<String> types, String options) {
     var columns = new StringJoiner(", ");
     var expected = new StringJoiner(", ", "id, ", ", tail");
+    var cut = new StringJoiner(", ", "id, ", ", tail");
     for (int i = 0; i < types.size(); i++) {
       columns.add("c" + i + " " + types.get(i));
-      expected.add(
-          i == 0 ? (name.startsWith("csv") ? TRUTH.replace("0|)", "0)") : TRUTH) : "c" + i);
+      String column =
+          i == 0 ? (name.startsWith("csv") ? TRUTH.replace("0|)", "0)") : TRUTH) : "c" + i;
+      expected.add(column);
+      cut.add(cutToItsDigits(column, types.get(i)));
     }
     String table =
         """
@@ -152,12 +160,21 @@ final class Spellings {
             .formatted(columns, folder, name.replaceFirst("-.*", ""), options);
     // Flink also loses its place after bad Base64, and drops the row.
     String from = " FROM spelt WHERE id NOT LIKE 'BYTES%' OR c12 IS NOT NULL";
-    // Later plan versions cut the digits of a second that Flink keeps.
-    return new Question(
-        "spellings-" + name,
-        List.of(table),
-        "SELECT *" + from,
-        "SELECT " + expected + from,
-        PlanRule.FIRST);
+    return List.of(
+        new Question(
+            "spellings-" + name, List.of(table), "SELECT *" + from, "SELECT " + cut + from),
+        new Question(
+            "spellings-" + name + Corpus.FIRST_PLAN,
+            List.of(table),
+            "SELECT *" + from,
+            "SELECT " + expected + from,
+            PlanRule.FIRST));
+  }
+
+  /** Has Flink drop the digits of a second that it keeps beyond a column's own. */
+  private static String cutToItsDigits(String column, String type) {
+    return type.matches("TIME|TIMESTAMP.*\\([03]\\)")
+        ? "CAST(CAST(%s AS STRING) AS %s) AS %1$s".formatted(column, type)
+        : column;
   }
 }
