@@ -23,6 +23,7 @@ Only a committed epoch changes a place, and the pipeline's own manifest says wha
 ## What went wrong on the way
 
 - The first version looked for the parent's last epoch with records just as [an undone fix](bugs/fork-stops-for-epochs-that-it-does-not-inherit.md) had, and would have had its three silent losses. An epoch of which nothing is known now counts.
+- Prerequisites were checked only before the write. A table that failed over just then took a fork's first epoch, which hid the loss for good. One of 600 seeds ended with a wrong table, and the simulation now aims at that moment. They are checked after the write too.
 - A restore's epoch would have been a gap that no repair or chain could cross. `History.onlyPutsPlacesBack` says that it leaves the state alone.
 - [With capture off](bugs/copied-state-is-unmarked-without-capture.md), nothing said that an epoch was a copy.
 

@@ -168,21 +168,23 @@ final class EpochDelivery {
     PublishingNodes publishers =
         context.errands.publishers(
             history.nodes(), places(history, history.version(last.attempt()), snapshots));
+    String committedUrl =
+        requireNonNull(history.version(first.attempt()).submission().outputs().get(output));
     var tidying = new AtomicLong();
     sinks.use(
         history,
         target,
         sink -> {
           guard.checkPlace(history, target.to(), sink);
-          sink.checkHas(
-              given.getFirst(),
-              requireNonNull(history.version(first.attempt()).submission().outputs().get(output)),
-              amendment.prerequisitesOf(output));
+          sink.checkHas(given.getFirst(), committedUrl, amendment.prerequisitesOf(output));
           if (sink.batchInterval() == null) {
             sink.publish(given.getFirst(), footprint, publishers);
             tidying.set(sink.tidyingMillis());
           } else {
             sink.publishAll(given, footprint, publishers);
+            // The place may have failed over since it was asked, and no epoch of its own would show
+            // that.
+            sink.checkHas(given.getFirst(), committedUrl, amendment.prerequisitesOf(output));
           }
         });
     return new Delivered(after, !anchors, batchInterval(history, target, sinks), tidying.get());

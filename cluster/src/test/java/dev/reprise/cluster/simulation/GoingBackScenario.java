@@ -68,6 +68,7 @@ final class GoingBackScenario {
     world.table = table;
     time = world.time;
     loses = shape.nextBoolean();
+    table.beforeFirstCommit = () -> mayFailOver(0.3);
   }
 
   /** As {@link Scenario#run(long)}. */
@@ -94,7 +95,7 @@ final class GoingBackScenario {
     World.Backup backup = world.backUp(name);
     var backedUp = new Past(history(), Set.copyOf(surviving));
     for (int step = 0; step < STEPS && !history().ended(); step++) {
-      world.inputPaused = time.chance(0.3);
+
       pass();
       try {
         switch (time.random.nextInt(6)) {
@@ -128,7 +129,7 @@ final class GoingBackScenario {
       return;
     }
     long epoch = history().lastEpoch();
-    world.inputPaused = false;
+
     check(
         time.runUntil(() -> history().published() > epoch, 200_000) || problem().contains(LOST),
         "a pipeline goes on once faults stop",
@@ -150,7 +151,11 @@ final class GoingBackScenario {
   /** Lets some time go by, in which the table may fail over. */
   private void pass() {
     time.run(time.between(0, time.chance(0.5) ? 200 : 8_000));
-    if (loses && time.chance(0.1)) {
+    mayFailOver(0.1);
+  }
+
+  private void mayFailOver(double chance) {
+    if (loses && time.chance(chance)) {
       time.note("the table loses commits");
       lost |= table.lose(time.random.nextInt(1, 4));
     }
@@ -347,6 +352,10 @@ final class GoingBackScenario {
   }
 
   private void changed(History before, Change change) {
+    // All the tasks of an attempt must agree on it.
+    if (change.entries().stream().anyMatch(Entry.AttemptStarted.class::isInstance)) {
+      world.inputPaused = time.chance(0.3);
+    }
     if (change.entries().stream().noneMatch(Entry.EpochCommitted.class::isInstance)) {
       return;
     }

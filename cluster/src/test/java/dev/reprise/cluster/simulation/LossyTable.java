@@ -31,6 +31,9 @@ final class LossyTable {
   /** By pipeline, the name under which it last wrote, even if that commit has been lost. */
   final Map<String, String> publishers = new HashMap<>();
 
+  /** Runs between the checks of a publisher that has nothing here and its commit. */
+  Runnable beforeFirstCommit = () -> {};
+
   Set<String> rows() {
     Set<String> rows = new TreeSet<>();
     for (Commit commit : commits) {
@@ -82,6 +85,9 @@ final class LossyTable {
         remote.call(
             ".reprise/table",
             () -> {
+              if (after == null) {
+                beforeFirstCommit.run();
+              }
               if (!Objects.equals(positions().get(commit.publisher), after)) {
                 throw new IOException("another writer has committed");
               }

@@ -243,10 +243,7 @@ public final class ConnectorSink implements PartSink {
   public void checkHas(
       CommittedParts next, String committedUrl, List<Amendment.Prerequisite> needed)
       throws IOException {
-    if (atOnce
-        || needed.isEmpty()
-        || !(loaded.sink() instanceof BatchSink sink)
-        || lastEpoch(sink, next.publisher()) >= next.epoch()) {
+    if (atOnce || !(loaded.sink() instanceof BatchSink)) {
       return;
     }
     for (Amendment.Prerequisite each : needed) {
