@@ -133,7 +133,7 @@ final class StoredKeys {
           connection,
           """
           UPDATE %s k SET reprise_name = %s;
-          CREATE INDEX ON %1$s (reprise_key); CREATE INDEX ON %1$s (reprise_name)\
+          CREATE INDEX ON %1$s (reprise_name)\
           """
               .formatted(TABLE, forms.nameIn("k")));
     }

@@ -1,19 +1,27 @@
 package dev.reprise.plugins.postgres;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.plugins.postgres.PostgresTable.Column;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a table's triggers make of the keys in {@link StoredKeys}, by inserts that it rolls
  * back. They go to an empty copy of the table with just those triggers, where no constraint or
  * other row stands in their way. A row whose {@code reprise_answer} stays null keeps the key that
  * it was given.
+ *
+ * <p>A deletion lacks the other columns, of which a trigger may make a part of the key. So it
+ * counts as changed only if it comes out the same with various rows' values.
  */
 final class TriggerTrial {
   /** The triggers were given the row's own values. */
@@ -25,7 +33,13 @@ final class TriggerTrial {
   /** The table already holds the row, so its key has passed them. */
   static final String NEEDLESS = "needless";
 
-  private record Answer(int turn, String key) {}
+  /** How many rows are searched for values that differ. */
+  private static final int SAMPLED = 10_000;
+
+  /**
+   * @param whole whether no part of the key is null
+   */
+  private record Answer(int turn, String key, boolean whole, boolean changed) {}
 
   private final Connection connection;
   private final PostgresTable table;
@@ -46,9 +60,7 @@ final class TriggerTrial {
         "CREATE TEMP TABLE %s (LIKE %s INCLUDING DEFAULTS) ON COMMIT DROP"
             .formatted(copy, table.quoted()));
     for (Column column : table.columns()) {
-      statements.add(
-          "ALTER TABLE %s ALTER %s %s NOT NULL"
-              .formatted(copy, column.quoted(), fit.key().contains(column) ? "SET" : "DROP"));
+      statements.add("ALTER TABLE %s ALTER %s DROP NOT NULL".formatted(copy, column.quoted()));
     }
     statements.addAll(
         Sql.texts(
@@ -66,7 +78,7 @@ final class TriggerTrial {
         connection,
         """
         SELECT set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), ''), 'pg_temp'), true);
-        CREATE INDEX ON %s (reprise_turn)\
+        CREATE INDEX ON %s (reprise_turn); CREATE INDEX ON %1$s (reprise_key, reprise_turn)\
         """
             .formatted(StoredKeys.TABLE));
     hasCopy = works(() -> Sql.run(connection, String.join("; ", statements)), "RELEASE keys");
@@ -74,44 +86,117 @@ final class TriggerTrial {
 
   /** Answers for the rows with these turns. */
   void run(int from, int to) throws SQLException {
-    if (hasCopy) {
-      byHalves(from, to, false, OWN);
-      var _ = answer(from, to, true, OWN);
-      byHalves(from, to, true, BORROWED);
+    if (!hasCopy) {
+      return;
     }
+    record(byHalves(unanswered(from, to, false), null), OWN);
+    followEarlierRows(from, to);
+    List<Integer> deletions = new ArrayList<>(unanswered(from, to, true));
+    List<Answer> bare = insert(deletions, null).orElse(List.of());
+    deletions.removeAll(bare.stream().map(Answer::turn).collect(toSet()));
+    record(steady(bare), OWN);
+    record(steady(byHalves(deletions, sample("true"))), BORROWED);
   }
 
-  private void byHalves(int from, int to, boolean deletions, String how) throws SQLException {
-    if (!answer(from, to, deletions, how) && to - from > 1) {
-      byHalves(from, (from + to) >>> 1, deletions, how);
-      byHalves((from + to) >>> 1, to, deletions, how);
-    }
+  private List<Integer> unanswered(int from, int to, boolean deletions) throws SQLException {
+    return Sql.query(
+        connection,
+        "SELECT reprise_turn FROM %s WHERE reprise_turn >= ? AND reprise_turn < ? AND reprise_deleted = ? AND reprise_answer IS NULL ORDER BY 1"
+            .formatted(StoredKeys.TABLE),
+        row -> row.getInt(1),
+        from,
+        to,
+        deletions);
   }
 
-  /** Returns false if the triggers refuse any of the rows that still lack an answer. */
-  private boolean answer(int from, int to, boolean deletions, String how) throws SQLException {
+  /** A deletion names the row that its key has just written. */
+  private void followEarlierRows(int from, int to) throws SQLException {
+    String earlier =
+        "FROM %s e WHERE e.reprise_key = k.reprise_key AND e.reprise_turn < k.reprise_turn AND e.reprise_answer = '%s'"
+            .formatted(StoredKeys.TABLE, OWN);
+    Sql.update(
+        connection,
+        """
+        UPDATE %s k SET (%s, reprise_answer) = (SELECT %2$s, reprise_answer %s ORDER BY reprise_turn DESC LIMIT 1)
+        WHERE reprise_turn >= ? AND reprise_turn < ? AND reprise_deleted AND EXISTS (SELECT %3$s)\
+        """
+            .formatted(StoredKeys.TABLE, Sql.each(fit.key(), "%s", ", "), earlier),
+        from,
+        to);
+  }
+
+  /** Leaves out the deletions whose keys come out otherwise with other values. */
+  private List<Answer> steady(List<Answer> answers) throws SQLException {
+    Map<Integer, Answer> changed = new HashMap<>();
+    answers.stream().filter(Answer::changed).forEach(it -> changed.put(it.turn, it));
+    for (String lender : lenders()) {
+      for (Answer other : byHalves(List.copyOf(changed.keySet()), lender)) {
+        changed.computeIfPresent(other.turn, (_, it) -> it.equals(other) ? it : null);
+      }
+    }
+    return answers.stream().filter(it -> !it.changed || changed.containsKey(it.turn)).toList();
+  }
+
+  /** The row that has the key as it was given, and rows that differ in each part of their keys. */
+  private List<String> lenders() {
+    List<String> lenders = new ArrayList<>();
+    lenders.add(
+        "%s t WHERE %s".formatted(table.quoted(), Sql.each(fit.key(), "t.%1$s = k.%1$s", " AND ")));
+    lenders.add(sample("true"));
+    for (Column column : fit.key()) {
+      lenders.add(sample("%s <> (SELECT %1$s FROM %s)".formatted(column.quoted(), sample("true"))));
+    }
+    return lenders;
+  }
+
+  private String sample(String condition) {
+    return "(SELECT %s FROM %s LIMIT %d) sampled WHERE %s LIMIT 1"
+        .formatted(Sql.each(fit.columns(), "%s", ", "), table.quoted(), SAMPLED, condition);
+  }
+
+  /** Passes over the rows that the triggers refuse. */
+  private List<Answer> byHalves(List<Integer> turns, @Nullable String lender) throws SQLException {
+    Optional<List<Answer>> all = insert(turns, lender);
+    if (all.isPresent() || turns.size() == 1) {
+      return all.orElse(List.of());
+    }
+    List<Answer> answers = new ArrayList<>(byHalves(turns.subList(0, turns.size() / 2), lender));
+    answers.addAll(byHalves(turns.subList(turns.size() / 2, turns.size()), lender));
+    return answers;
+  }
+
+  /**
+   * Returns nothing if the triggers refuse any of the rows.
+   *
+   * @param lender SQL from which to select the columns other than the key, which may refer to the
+   *     row as {@code k}. A row for which it has none is left out. With null, each has its own
+   */
+  private Optional<List<Answer>> insert(List<Integer> turns, @Nullable String lender)
+      throws SQLException {
+    if (turns.isEmpty()) {
+      return Optional.of(List.of());
+    }
     List<Column> key = fit.key();
-    String values =
-        fit.columns().stream()
-            .map(it ->
-                how.equals(OWN) || key.contains(it)
-                    ? it.quoted()
-                    : "(SELECT %s FROM %s LIMIT 1)".formatted(it.quoted(), table.quoted()))
-            .collect(joining(", "));
-    // The rows pass one by one, and a setting carries each one's turn past the triggers.
+    String columns = Sql.each(fit.columns(), "%s", ", ");
+    String spelling = Sql.each(key, "%s::text COLLATE \"C\"", ", ");
+    String rows =
+        "SELECT %s, reprise_turn FROM %s k%s WHERE reprise_turn = ANY (?) ORDER BY reprise_turn OFFSET 0"
+            .formatted(
+                fit.columns().stream()
+                    .map(it -> (lender == null || key.contains(it) ? "k." : "lent.") + it.quoted())
+                    .collect(joining(", ")),
+                StoredKeys.TABLE,
+                lender == null
+                    ? ""
+                    : ", LATERAL (SELECT %s FROM %s) lent".formatted(columns, lender));
+    // The rows pass one by one, and settings carry each one's turn and key past the triggers.
     String insert =
         """
-        INSERT INTO %s (%s) SELECT %s FROM %s
-        WHERE reprise_turn >= ? AND reprise_turn < ? AND reprise_deleted = ? AND reprise_answer IS NULL
-          AND set_config('reprise.turn', reprise_turn::text, true) IS NOT NULL
-        RETURNING current_setting('reprise.turn')::int, ARRAY[%s]::text\
+        INSERT INTO %s (%s) SELECT %2$s FROM (%s) tried
+        WHERE set_config('reprise.turn', reprise_turn::text, true) || set_config('reprise.key', ARRAY[%s]::text, true) IS NOT NULL
+        RETURNING current_setting('reprise.turn')::int, ARRAY[%4$s]::text, num_nulls(%s) = 0, current_setting('reprise.key')\
         """
-            .formatted(
-                copy,
-                Sql.each(fit.columns(), "%s", ", "),
-                values,
-                StoredKeys.TABLE,
-                Sql.each(key, "%s::text COLLATE \"C\"", ", "));
+            .formatted(copy, columns, rows, spelling, Sql.each(key, "%s", ", "));
     List<Answer> answers = new ArrayList<>();
     boolean works =
         works(
@@ -120,18 +205,22 @@ final class TriggerTrial {
                     Sql.query(
                         connection,
                         insert,
-                        row -> new Answer(row.getInt(1), row.getString(2)),
-                        from,
-                        to,
-                        deletions)),
+                        row ->
+                            new Answer(
+                                row.getInt(1),
+                                row.getString(2),
+                                row.getBoolean(3),
+                                !row.getString(2).equals(row.getString(4))),
+                        (Object) turns.stream().mapToInt(it -> it).toArray())),
             "ROLLBACK TO keys; RELEASE keys");
-    if (!answers.isEmpty()) {
-      record(answers, how);
-    }
-    return works;
+    return works ? Optional.of(answers) : Optional.empty();
   }
 
-  private void record(List<Answer> answers, String how) throws SQLException {
+  private void record(List<Answer> found, String how) throws SQLException {
+    List<Answer> answers = found.stream().filter(Answer::whole).toList();
+    if (answers.isEmpty()) {
+      return;
+    }
     List<Column> key = fit.key();
     String set =
         IntStream.range(0, key.size())
