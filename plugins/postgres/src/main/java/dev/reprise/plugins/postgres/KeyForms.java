@@ -27,6 +27,13 @@ final class KeyForms {
   private static final Pattern USUAL_UUID =
       Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
+  /** A condition on {@code pg_trigger}, which takes a table's number twice. */
+  static final String SEES_NEW_ROWS =
+      """
+      tgtype & 7 = 7 AND tgenabled IN ('O', 'A')
+        AND (tgrelid = ?::oid OR tgrelid IN (SELECT relid FROM pg_partition_tree(?::oid)))\
+      """;
+
   final ColumnFit fit;
 
   /** Whether a trigger sees each row before it is added, and so may change its key. */
@@ -46,10 +53,7 @@ final class KeyForms {
         !key.isEmpty()
             && !Sql.texts(
                     connection,
-                    """
-                    SELECT 1 FROM pg_trigger WHERE tgtype & 7 = 7 AND tgenabled IN ('O', 'A')
-                      AND (tgrelid = ?::oid OR tgrelid IN (SELECT relid FROM pg_partition_tree(?::oid)))\
-                    """,
+                    "SELECT 1 FROM pg_trigger WHERE " + SEES_NEW_ROWS,
                     table.oid(),
                     table.oid())
                 .isEmpty();

@@ -182,6 +182,10 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
       return null;
     } else if ((forms.areKnown() && !forms.triggered) || rows.isEmpty()) {
       return rows.stream().<@Nullable String>map(forms::knownName).toList();
+    } else if (rows.stream().anyMatch(it -> it.change() == TableRow.Change.INSERT)
+        && new SpellingNotes(own).showUnforeseenKeys()) {
+      throw new IllegalArgumentException(
+          SpellingNotes.UNFORESEEN + ", so nothing shows which keys wrote its rows");
     }
     var keys = new StoredKeys(own.connection(), loader(own, schema));
     for (TableRow row : rows) {

@@ -107,16 +107,17 @@ final class RowBatches {
     deletions.finish();
     loader.expectsKeysAsGiven = true;
     try {
-      if (!deletions.areAsGiven() || !loadAsGiven(batch)) {
+      if (!deletions.areAsGiven() || !loadAsGiven(batch) || loader.metUnforeseenKey) {
         return false;
       }
     } catch (SQLException e) {
-      if (RowLoader.UNFORESEEN.equals(e.getSQLState()) || ONE_ROW_TWICE.equals(e.getSQLState())) {
+      if (ONE_ROW_TWICE.equals(e.getSQLState())) {
         return false;
       }
       throw e;
     } finally {
       loader.expectsKeysAsGiven = false;
+      loader.metUnforeseenKey = false;
     }
     Sql.run(connection, "DROP TABLE " + StoredKeys.TABLE);
     return true;

@@ -30,9 +30,6 @@ final class RowLoader {
   /** The state of the refusal of a deletion that may not spread. */
   static final String SPREADS = "23R01";
 
-  /** The state of the failure of a load in which a trigger changed a key in an unforeseen way. */
-  static final String UNFORESEEN = "27R01";
-
   private static final String PARTS =
       "(SELECT ?::oid UNION SELECT relid FROM pg_partition_tree(?::oid::regclass)) parts (oid)";
 
@@ -53,6 +50,11 @@ final class RowLoader {
 
   /** Whether triggers are expected to change no row's key, so that only deletions had a trial. */
   boolean expectsKeysAsGiven;
+
+  /**
+   * Whether a trigger has given a row another key than was expected, even in a load since undone.
+   */
+  boolean metUnforeseenKey;
 
   private int turn;
   private boolean deletes;
@@ -289,10 +291,7 @@ final class RowLoader {
     return RowChecksum.hashOf("reprise_target", summed());
   }
 
-  /**
-   * The old rows are hashed as they are replaced, which spares looking each key up again. A key
-   * that the trial of the triggers did not foresee could never be deleted.
-   */
+  /** The old rows are hashed as they are replaced, which spares looking each key up again. */
   private void summedUpsert() throws SQLException {
     String returned = "";
     String unforeseen = "false";
@@ -318,13 +317,7 @@ final class RowLoader {
                       returned,
                       change("+ coalesce(sum(reprise_hash), 0)"),
                       unforeseen));
-      if (found.next() && found.getBoolean(2)) {
-        throw new SQLException(
-            "a trigger changed a row's key in another way than it did in a trial, so no deletion"
-                + " could find that row. Have the triggers of the table itself, and of no"
-                + " partition, make each key from the row's values alone",
-            UNFORESEEN);
-      }
+      metUnforeseenKey |= found.next() && found.getBoolean(2);
     }
   }
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * table, with the table's name as their family, since a table's own marks are read whole.
  */
 record SpellingNotes(OwnTables own) {
+  static final String UNFORESEEN =
+      "its triggers change keys in another way than they do in a trial";
+
   private String where() throws SQLException {
     return "table_name = '' AND family = " + Sql.literal(own.connection(), own.table().name());
   }
@@ -36,6 +39,40 @@ record SpellingNotes(OwnTables own) {
 
   static List<String> read(@Nullable Array note) throws SQLException {
     return note == null ? List.of() : List.of((String[]) note.getArray());
+  }
+
+  /**
+   * Whether the triggers, as they are now, have ever given a row a key that their trial did not
+   * foresee.
+   */
+  boolean showUnforeseenKeys() throws SQLException {
+    return !Sql.texts(
+            own.connection(),
+            "SELECT 1 FROM %s WHERE %s AND writer = ?".formatted(marks(), where()),
+            nameOfTriggers())
+        .isEmpty();
+  }
+
+  void noteUnforeseenKeys() throws SQLException {
+    replace(Map.of(nameOfTriggers(), List.of("unforeseen")));
+  }
+
+  /**
+   * It changes with their code, or if one moves to the table itself, but not with a new partition.
+   */
+  private String nameOfTriggers() throws SQLException {
+    return Sql.texts(
+            own.connection(),
+            """
+            SELECT concat('triggers ', md5(string_agg(said, ' ' ORDER BY said))) FROM (
+              SELECT DISTINCT concat(tgrelid = ?::oid, prosrc) COLLATE "C" AS said
+              FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE %s) each_one\
+            """
+                .formatted(KeyForms.SEES_NEW_ROWS),
+            own.table().oid(),
+            own.table().oid(),
+            own.table().oid())
+        .getFirst();
   }
 
   /** An empty note removes its row's. */

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,9 @@ final class Spellings {
   /** By their digests, the keys that share a row, each with the one that stands for it. */
   private final Map<String, String> shared = new HashMap<>();
 
+  /** The id of a deletion that is its key's last change, and whose row the table did not have. */
+  private final Optional<String> missing;
+
   Spellings(OwnTables own, RowLoader loader, List<Epoch> given) throws SQLException, IOException {
     connection = own.connection();
     this.loader = loader;
@@ -82,6 +86,7 @@ final class Spellings {
       epoch.all.readInto(keys::add);
     }
     keys.finish();
+    missing = loader.forms.triggered ? findMissing() : Optional.empty();
     findOdd();
     plan();
     nameShared(given);
@@ -93,6 +98,19 @@ final class Spellings {
 
   List<Epoch> epochs() {
     return epochs;
+  }
+
+  private Optional<String> findMissing() throws SQLException {
+    return Sql.texts(
+            connection,
+            """
+            SELECT reprise_record FROM %s k WHERE reprise_deleted
+              AND NOT EXISTS (SELECT FROM %1$s e WHERE e.reprise_key = k.reprise_key AND e.reprise_turn > k.reprise_turn)
+              AND NOT EXISTS (SELECT FROM %s reprise_target WHERE %s) LIMIT 1\
+            """
+                .formatted(StoredKeys.TABLE, loader.table.quoted(), loader.hasKeyOf("k")))
+        .stream()
+        .findFirst();
   }
 
   private void findOdd() throws SQLException {
@@ -202,6 +220,14 @@ final class Spellings {
 
   /** Notes who has written each row, now that all are loaded but those with these ids. */
   void finish(Set<String> refused) throws SQLException, IOException {
+    if (loader.metUnforeseenKey) {
+      notes.noteUnforeseenKeys();
+    }
+    if (missing.isPresent() && notes.showUnforeseenKeys()) {
+      throw new SQLException(
+          "%s, so nothing shows which row the deletion %s names. Have the triggers of the table itself, and of no partition, make each key from the row's values alone"
+              .formatted(SpellingNotes.UNFORESEEN, missing.get()));
+    }
     Map<String, List<String>> changed = new HashMap<>();
     List<String> respelt = new ArrayList<>();
     follow(

@@ -886,24 +886,6 @@ class PostgresSinkTest {
   }
 
   @Test
-  void aTriggerThatActsOtherwiseInATrialStopsTheOutput() throws IOException {
-    server.sql(
-        """
-        CREATE TABLE t (name text PRIMARY KEY, desk int, gone bool) PARTITION BY LIST (name);
-        CREATE TABLE u PARTITION OF t DEFAULT;
-        CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.name = lower(NEW.name); RETURN NEW; END';
-        CREATE TRIGGER tidy BEFORE INSERT ON u FOR EACH ROW EXECUTE FUNCTION tidy()
-        """);
-    var format = Format.<Login>rows().key("name").deletedIf(Login::gone);
-    publish(sink("t"), format, Login.class, List.of(new Login("ann", 1, false)));
-    assertThatIOException()
-        .isThrownBy(
-            () -> publish(sink("t"), format, Login.class, List.of(new Login("Bob", 1, false))))
-        .withMessageContaining("trigger changed a row's key");
-    assertThat(server.sql("SELECT name FROM t")).containsExactly("ann");
-  }
-
-  @Test
   void aDeletionWhoseKeyATriggerMakesOfOtherColumnsTakesNoOtherRow() throws IOException {
     server.sql(
         """

@@ -2,6 +2,7 @@ package dev.reprise.plugins.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.RowSchema;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Triggers that make a key of more than the key that they are given. */
@@ -73,12 +75,19 @@ class TriggeredKeysTest {
         Arrays.<@Nullable Object>asList(k, d, v));
   }
 
+  private static Sink sink() {
+    return new PostgresConnector()
+        .sink(
+            new Address(
+                "127.0.0.1:" + server.port() + "/postgres/t",
+                Map.of("user", "postgres"),
+                "p",
+                "out"));
+  }
+
   /** Returns what the table then holds. */
   private List<String> publish(TableRow... rows) throws IOException {
-    var address =
-        new Address(
-            "127.0.0.1:" + server.port() + "/postgres/t", Map.of("user", "postgres"), "p", "out");
-    try (Sink sink = new PostgresConnector().sink(address)) {
+    try (Sink sink = sink()) {
       var part = new RandomSpellingsTest.Rows(SCHEMA, List.of(rows));
       sink.publish(new Sink.Output("p-1", ++epoch, Instant.EPOCH, List.of(part)));
     }
@@ -117,6 +126,43 @@ class TriggeredKeysTest {
     create("t", "NEW.k = lower(NEW.k); NEW.d = coalesce(NEW.v / 100, 0)");
     assertThat(publish(row("A", 0, 1), row("A", 2, 200), row("A", 2, null)))
         .containsExactly("a|0|1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          u | NEW.k = lower(NEW.k)
+          t | IF TG_TABLE_SCHEMA = 'public' THEN NEW.k = lower(NEW.k); END IF
+          t | NEW.k = lower(NEW.k); NEW.d = nextval('numbers')
+          """)
+  void aKeyThatNoTrialForeseesIsWrittenButNeverMissed(String on, String trigger)
+      throws IOException {
+    create(on, trigger);
+    assertThat(publish(row("Ann", 0, 1), row("Bob", 0, null), row("Bob", 0, 2))).hasSize(2);
+    assertThatIOException()
+        .isThrownBy(() -> publish(row("Ann", 0, null)))
+        .withMessageContaining("nothing shows which row");
+    try (Sink sink = sink()) {
+      var held = new TableRow(TableRow.Change.INSERT, "", "ann0", List.of("ann", 0, 1));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> sink.storedKeys(SCHEMA, List.of(held)))
+          .withMessageContaining("nothing shows which keys");
+    }
+    assertThat(publish(row("Cy", 0, 3))).hasSize(3);
+  }
+
+  @Test
+  void aDeletionGoesOnOnceAPartitionsTriggerHasMovedToTheTable() throws IOException {
+    create("u", "NEW.k = lower(NEW.k)");
+    publish(row("Ann", 0, 1), row("bob", 0, 2));
+    assertThat(publish(row("bob", 0, null))).containsExactly("ann|0|1");
+    server.sql(
+        "DROP TRIGGER f ON u; CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION"
+            + " f()");
+    assertThat(publish(row("Ann", 0, null), row("Cy", 0, null))).isEmpty();
   }
 
   @Test
