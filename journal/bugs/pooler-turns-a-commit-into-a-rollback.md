@@ -6,8 +6,8 @@
 
 **Cause.** The driver kept `COMMIT` on the server under the name `S_1`, which in another session was another client's `ROLLBACK`. Lookups and change capture also changed their sessions' settings, which the pooler then lent to others. Those included `synchronous_commit = local`.
 
-**Fix.** No connection keeps a statement. A lookup sends its settings with each query, for that transaction alone. Change capture needs a session of its own, so it refuses a pooler before it sets anything. It knows one by a setting that it starts the connection with.
+**Fix.** No connection keeps a statement. A lookup sends its settings with each query, for that transaction alone. Change capture needs a session of its own, so it refuses a pooler that shares sessions before it sets anything. It knows one by the process ids of two connections. A busy pooler could hide that by chance, so each new connection asks again.
 
 **Test.** `PoolerTest`.
 
-**What failed on the way.** Comparing the session's process id with the one in the handshake was dropped on paper, since proxies that don't pool change that too.
+**What failed on the way.** The first fix refused every pooler, by a setting that it started the connection with. The check of PostgreSQL, a model, found that session mode had worked in 0.6.0. The process id in the handshake can't decide alone, since proxies that don't pool change that too.

@@ -76,7 +76,7 @@ final class ChangeSource implements Source {
   static Connection connect(TableUrl url, Map<String, String> more) throws SQLException {
     Map<String, String> all = new HashMap<>(more);
     all.putAll(Map.of("binaryTransfer", "false", "targetServerType", "primary"));
-    return url.connectDirectly(
+    return url.connect(
         all,
         """
         SET timezone = 'UTC'; SET bytea_output = hex; SET intervalstyle = iso_8601;

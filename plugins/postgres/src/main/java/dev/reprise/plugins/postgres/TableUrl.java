@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 
 /** A table, and how to reach its database. */
@@ -92,18 +93,10 @@ final class TableUrl {
 
   /** The URL's own options overrule the {@code defaults}. */
   Connection connect(Map<String, String> defaults) throws SQLException {
-    return connect(with(defaults));
-  }
-
-  private Properties with(Map<String, String> defaults) {
     var all = new Properties();
     all.putAll(USUAL);
     all.putAll(defaults);
     all.putAll(properties);
-    return all;
-  }
-
-  private Connection connect(Properties all) throws SQLException {
     Connection connection = new Driver().connect(jdbcUrl, all);
     if (connection == null) {
       throw new IllegalArgumentException(servers + " is not a list of HOST:PORT");
@@ -111,25 +104,15 @@ final class TableUrl {
     return connection;
   }
 
-  /**
-   * The same for a session that must stay the caller's own, and which these statements set up. A
-   * pooler refuses or drops a setting that a connection starts with.
-   */
-  Connection connectDirectly(Map<String, String> defaults, String settings) throws SQLException {
-    Properties all = with(defaults);
-    all.put("options", all.getProperty("options", "") + " -c reprise.direct=on");
-    Connection connection;
+  /** The same for a session that must stay the caller's own, and which these statements set up. */
+  Connection connect(Map<String, String> defaults, String settings) throws SQLException {
+    Connection connection = connect(defaults);
     try {
-      connection = connect(all);
-    } catch (SQLException e) {
-      if (Sql.reason(e).contains("unsupported startup parameter")) {
-        throw pooled();
-      }
-      throw e;
-    }
-    try {
-      if (!Sql.texts(connection, "SELECT current_setting('reprise.direct', true)").contains("on")) {
-        throw pooled();
+      if (!defaults.containsKey("replication") && isShared(connection, defaults)) {
+        throw new IllegalArgumentException(
+            servers
+                + " is a pooler that shares sessions. Changes can be read only from the server"
+                + " itself, or in session mode");
       }
       Sql.run(connection, settings);
     } catch (SQLException | IllegalArgumentException e) {
@@ -139,9 +122,25 @@ final class TableUrl {
     return connection;
   }
 
-  private IllegalArgumentException pooled() {
-    return new IllegalArgumentException(
-        servers + " is a pooler, and changes can be read only from the server itself");
+  /**
+   * A pooler greets with a process id of its own. If it lends sessions for each transaction, then
+   * either another client gets this one, or this client gets another.
+   */
+  private boolean isShared(Connection connection, Map<String, String> defaults)
+      throws SQLException {
+    int own = processOf(connection);
+    if (own == connection.unwrap(PGConnection.class).getBackendPID()) {
+      return false;
+    }
+    try (Connection other = connect(defaults)) {
+      return processOf(connection) != own
+          || processOf(other) == own
+          || processOf(connection) != own;
+    }
+  }
+
+  private static int processOf(Connection connection) throws SQLException {
+    return Sql.query(connection, "SELECT pg_backend_pid()", row -> row.getInt(1)).getFirst();
   }
 
   IOException failure(SQLException cause) {

@@ -105,6 +105,16 @@ class PoolerTest {
     }
   }
 
+  /** Only later releases of PgBouncer pass on the connection that streams the log. */
+  @Test
+  void changeCaptureTakesAPoolerInSessionMode() throws SQLException {
+    var address =
+        new Address("127.0.0.1:" + port + "/sessions/t", Map.of("user", "postgres"), "p", "t");
+    try (Connection own = ChangeSource.connect(new TableUrl(address), Map.of())) {
+      assertThat(Sql.texts(own, "SHOW intervalstyle")).containsExactly("iso_8601");
+    }
+  }
+
   @Test
   void changesAreRefusedBeforeAnySettingIsChanged() throws IOException, SQLException {
     server.sql("CREATE TABLE t (k int PRIMARY KEY); ALTER TABLE t REPLICA IDENTITY FULL");
