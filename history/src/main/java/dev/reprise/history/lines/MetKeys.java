@@ -1,7 +1,5 @@
 package dev.reprise.history.lines;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.reprise.data.bytes.Bytes;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,10 +24,11 @@ final class MetKeys implements Closeable {
     this.table = table;
   }
 
-  /** Takes a line of either side. */
+  /** Takes a line of either side. A trial that writes no corrections gives only empty lines. */
   void note(KeySpace space, OutputKey key, Bytes line) throws IOException {
-    if (space.form() == KeySpace.Form.COLUMNS) {
-      meet(space.table(), key.ofWholeRow(space), requireNonNull(OutputKey.bytesOf(line)));
+    Bytes text = space.form() == KeySpace.Form.COLUMNS ? OutputKey.bytesOf(line) : null;
+    if (text != null) {
+      meet(space.table(), key.ofWholeRow(space), text);
     }
   }
 
