@@ -213,12 +213,12 @@ final class StockReaders {
    * iterator that is open fails. Neither can happen to any other collection that is empty.
    */
   private static void readHolder(Object holder, Notes notes) {
-    Object keys = holder instanceof Map<?, ?> map ? map.keySet() : holder;
     if (holder instanceof Map<?, ?> map) {
       notes.elements(map);
     } else {
       forEachIn(holder, notes, notes::element);
     }
+    Object keys = holder instanceof Map<?, ?> map ? map.keySet() : holder;
     if (keys instanceof Collection<?> all) {
       notes.number(all.size());
       boolean hashed = holder.getClass() == HashMap.class || holder.getClass() == HashSet.class;
