@@ -17,8 +17,9 @@ A row's time of writing is set once and travels with it, and every copy's deadli
 | What does a renewal do that finds nothing? | Count as a new row, nothing, or bring the row back quietly | It brings the row back where that is exact, and otherwise does nothing. |
 | How coarse are deadlines? | An eighth of the lifetime everywhere, or only where they travel | Only there. A lone deduplication for 24 hours should not last for 27. |
 
-**A wrong guess.** Random queries that 0.6.0 compiled were upgraded in mid-run, and 4 of 30 then differed, 3 by giving a row twice. At that time a renewal that found nothing counted as a new row, which seemed to be the cause. With that changed, 5 of 30 differ, and 3 still give a row twice.
-Each fails within a lifetime of the upgrade, in an operator after a join, which 0.6.0 had not been renewing. So that state probably expires before its first renewal. A further lifetime for all such state should cover that, but would keep idle rows for twice as long. It was not tried.
+**A wrong guess.** Random queries that 0.6.0 compiled were upgraded in mid-run, and 4 of 30 then differed, 3 by giving a row twice. At that time a renewal that found nothing counted as a new row, which seemed to be the cause. With that changed, 5 of 30 differed.
+Two failed because state that 0.6.0 had not been renewing expired before its first renewal. Such state now gets one more lifetime. The price is paid once: idle rows there last up to twice as long, and one that returns meanwhile is kept beside its old copy. Replacing that copy would instead lose a live twin for good.
+The other three had a top-N, which in 0.6.0 an equal row did not renew. Its keys expire as that release promised.
 
 ## Stops
 
@@ -26,7 +27,7 @@ Expiry's clock is the wall clock less a number that is fixed for each attempt. T
 
 - **A number for each task** would need no message, but an operator that an upgrade adds has no snapshot, and its dates must agree with the others'.
 - **Timers on that clock** would spare each key one needless visit after a stop. But production, trials and the test kit each fire timers, and a script must still run on nodes of 0.6.0. So a timer stays on the wall clock, and sets itself again if it is early.
-- **A frozen cluster** was missed at first. With all nodes suspended for 20 s, the attempt carried on and its state expired. The leader now ends such an attempt without a commit.
+- **A frozen cluster** was missed at first. With all nodes suspended for 20 s, the attempt carried on and its state expired. The leader now ends such an attempt without a commit, if it is a script's.
 
 ## Cost
 

@@ -149,7 +149,7 @@ final class Translator implements Translation {
               rows.row(),
               "Changelogs.upserts(%s, %s, %s, %s)"
                   .formatted(
-                      DatedCode.incoming(rows, RowKey.keyBy(rows, key)),
+                      DatedCode.incoming(rows, RowKey.keyBy(rows, key), query),
                       JavaSource.quote(operator),
                       ttl(),
                       rows.row().token()));
@@ -176,7 +176,7 @@ final class Translator implements Translation {
               rows.row(),
               "Changelogs.endingWithLiveRows(%s, %s, %s, %s)"
                   .formatted(
-                      DatedCode.incoming(rows, RowKey.keyBy(rows, key)),
+                      DatedCode.incoming(rows, RowKey.keyBy(rows, key), query),
                       JavaSource.quote(operator),
                       ttl(),
                       rows.row().token()));

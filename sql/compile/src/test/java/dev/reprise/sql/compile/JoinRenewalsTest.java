@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,43 @@ class JoinRenewalsTest {
       }
       assertThat(test.sendLines("t", "3,5\n").lines("result"))
           .containsExactly("+I[1, 4]", "+I[1, 5]");
+    }
+  }
+
+  /** The second join's pair is due at 16 s, and the rows that it came from not until 31 s. */
+  @Test
+  void whatRelease060LeftUnrenewedLastsUntilItsFirstRenewal() throws IOException {
+    String script = Files.readString(Path.of("src/test/resources/expiring-by-0.6.0.sql"));
+    try (var old = PipelineCode.load(Path.of("src/test/resources/expiring-by-0.6.0.jar"));
+        var test = TestPipeline.of(old)) {
+      test.sendLines("t", "1,2\n2,3\n").advanceClock(Duration.ofSeconds(15));
+      test.sendLines("t", "1,2\n2,3\n").run().upgrade(SqlScript.of(script));
+      test.advanceClock(Duration.ofSeconds(15)).sendLines("t", "3,4\n");
+      assertThat(test.lines("result")).containsExactly("+I[1, 4]");
+      test.advanceClock(Duration.ofSeconds(5)).sendLines("t", "3,5\n");
+      assertThat(test.lines("result")).containsExactly("+I[1, 4]");
+    }
+  }
+
+  /** Renewals reach only the first of these, and the join stores rows otherwise if they do. */
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "RIGHT JOIN"})
+  void aJoinKeepsItsRowsWhenAnUpgradeEndsTheirRenewals(String join) {
+    String query = TABLES + "SELECT a.n FROM asked a " + join + " (%s) b ON a.k = b.k";
+    for (String rows : List.of("SELECT k FROM e WHERE RAND() < 2", "SELECT k FROM t WHERE n = 0")) {
+      try (var test = TestPipeline.of(SqlScript.of(query.formatted("SELECT k FROM e")))) {
+        test.sendLines("t", "1,0\n2,0\n").advanceClock(Duration.ofSeconds(10));
+        test.keepState("result-join");
+        test.upgrade(
+            SqlScript.of(query.formatted(rows)),
+            rows.contains("FROM e") ? new String[0] : new String[] {"e-group"});
+        test.advanceClock(Duration.ofSeconds(5)).sendLines("asked", "1,7\n");
+        test.advanceClock(Duration.ofSeconds(5)).sendLines("asked", "1,8\n2,9\n");
+        assertThat(test.lines("result"))
+            .as(rows)
+            .filteredOn(it -> !it.contains("null") && !it.contains("NULL"))
+            .containsExactly("+I[7]");
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.reprise.sql.compile.flow;
 
 import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.plan.steps.PlanStep;
 import java.util.List;
 
 /**
@@ -10,12 +11,27 @@ import java.util.List;
 public final class DatedCode {
   private DatedCode() {}
 
-  /** The code of an {@code Incoming}, from that of the flow by its key. */
-  public static String incoming(RowFlow flow, String keyed) {
+  /**
+   * The code of an {@code Incoming}, from that of the flow by its key and the step that gives it.
+   */
+  public static String incoming(RowFlow flow, String keyed, PlanStep from) {
     return flow.dated()
-        ? "Incoming.dated(%s, (%s r) -> %s, (%2$s r) -> %s)"
-            .formatted(keyed, flow.row().withDates(), row(flow), dates(flow))
+        ? "Incoming.dated(%s, (%s r) -> %s, (%2$s r) -> %s, %s)"
+            .formatted(keyed, flow.row().withDates(), row(flow), dates(flow), relays(from))
         : "Incoming.plain(" + keyed + ")";
+  }
+
+  /** Whether a renewal may pass more than filters, projections and unions on its way here. */
+  private static boolean relays(PlanStep step) {
+    boolean simple = step instanceof PlanStep.Calc || step instanceof PlanStep.Union;
+    return step.inputs().stream().anyMatch(simple ? DatedCode::relays : DatedCode::renews);
+  }
+
+  private static boolean renews(PlanStep step) {
+    return switch (step) {
+      case PlanStep.Aggregate _, PlanStep.Rank _, PlanStep.Normalize _ -> true;
+      default -> step.inputs().stream().anyMatch(DatedCode::renews);
+    };
   }
 
   /** The code of an {@code Outgoing}. */

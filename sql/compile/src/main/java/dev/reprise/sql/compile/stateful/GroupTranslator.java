@@ -64,7 +64,7 @@ final class GroupTranslator {
             "GroupAggregate.%s(%s, %s, %s, %s, %s, (r, a, kind) -> %s%s)"
                 .formatted(
                     !settlings.isEmpty() ? "settling" : updates ? "of" : "distinct",
-                    DatedCode.incoming(input, RowKey.keyBy(input, step.keys())),
+                    DatedCode.incoming(input, RowKey.keyBy(input, step.keys()), step.input()),
                     name,
                     t.ttl(),
                     totals,

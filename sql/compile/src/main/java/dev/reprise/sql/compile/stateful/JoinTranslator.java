@@ -73,11 +73,12 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
   /** The code of a {@code RegularJoin.Input}. */
   private String input(boolean isLeft) {
     RowFlow side = isLeft ? sides.left() : sides.right();
+    PlanStep from = isLeft ? step.left() : step.right();
     return "new RegularJoin.Input<>(%s, %s, %s)"
         .formatted(
-            DatedCode.incoming(side, sides.keyed(sides.equalities(), isLeft)),
+            DatedCode.incoming(side, sides.keyed(sides.equalities(), isLeft), from),
             sides.canPair(isLeft),
-            !side.updates() && UniqueKey.of(isLeft ? step.left() : step.right()) != null);
+            !side.updates() && UniqueKey.of(from) != null);
   }
 
   private RowFlow window(WindowColumns left, WindowColumns right) {

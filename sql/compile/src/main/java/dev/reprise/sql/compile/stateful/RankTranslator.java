@@ -180,7 +180,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
   }
 
   private String incoming() {
-    return DatedCode.incoming(input, RowKey.keyBy(input, step.partition()));
+    return DatedCode.incoming(input, RowKey.keyBy(input, step.partition()), step.input());
   }
 
   private String undated() {

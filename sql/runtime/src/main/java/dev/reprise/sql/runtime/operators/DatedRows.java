@@ -5,21 +5,17 @@ import dev.reprise.api.StateField;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.Dates;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a join's side that can be renewed. Equal rows may stand for different ones of an
  * earlier operator, so each copy has its own deadline, by which a renewal finds it.
- *
- * @param undated where release 0.6.0 kept the side's rows, which move here at their key's next row
  */
-record DatedRows<R>(RowMap<R, Held> rows, JoinedRows<R> undated, StateTtl ttl)
-    implements JoinedRows<R> {
+record DatedRows<R>(RowMap<R, Held> rows, StateTtl ttl) implements JoinedRows<R> {
   /** Those copies of a row that have one deadline. */
   record Copies(int count, long deadline, long erasure) {}
 
@@ -56,32 +52,40 @@ record DatedRows<R>(RowMap<R, Held> rows, JoinedRows<R> undated, StateTtl ttl)
     }
   }
 
-  static <R> DatedRows<R> of(String name, Class<R> type, JoinedRows<R> undated, StateTtl ttl) {
+  static <R> DatedRows<R> of(String name, Class<R> type, StateTtl ttl) {
     return new DatedRows<>(
-        RowMap.of(Scripted.OPTIONAL_FIELD + name + "_dated", type, Held.class), undated, ttl);
+        RowMap.of(Scripted.OPTIONAL_FIELD + name + "_dated", type, Held.class), ttl);
   }
 
   @Override
   public StateField<?>[] fields() {
-    return Stream.concat(Arrays.stream(undated.fields()), Arrays.stream(rows.fields()))
-        .toArray(StateField<?>[]::new);
+    return rows.fields();
   }
 
-  /** Must precede each row of the key, on either side. */
-  void adopt(KeyState<?> state) {
-    if (undated.isEmpty(state)) {
-      return;
-    }
-    undated.forEach(
+  /** Adds these rows, each with a deadline that is later by so much. */
+  void copyFrom(JoinedRows<R> plain, long graceMillis, KeyState<?> state) {
+    plain.forEach(
         state,
-        (row, old) ->
-            rows.update(
-                state,
-                row,
-                held ->
-                    new Held(held == null ? List.of() : held.copies, old.partners())
-                        .plus(old.copies(), old.deadline(), old.deadline() + ttl.step())));
-    undated.expire(state, Long.MAX_VALUE);
+        (row, old) -> {
+          long deadline = old.deadline() + graceMillis;
+          rows.update(
+              state,
+              row,
+              held ->
+                  new Held(held == null ? List.of() : held.copies, old.partners())
+                      .plus(old.copies(), deadline, deadline + ttl.step()));
+        });
+  }
+
+  /** Adds each copy to those rows, where it is due when it would be erased here. */
+  void copyTo(JoinedRows<R> plain, KeyState<?> state) {
+    rows.forEach(
+        state,
+        (row, held) ->
+            held.copies.stream()
+                .sorted(Comparator.comparingLong(Copies::erasure))
+                .flatMap(it -> Collections.nCopies(it.count, new Dates(0, it.erasure, 0)).stream())
+                .forEach(dates -> plain.add(state, row, 1, held.partners, dates, 0)));
   }
 
   @Nullable Held get(KeyState<?> state, R row) {
@@ -106,7 +110,7 @@ record DatedRows<R>(RowMap<R, Held> rows, JoinedRows<R> undated, StateTtl ttl)
 
   @Override
   public boolean isEmpty(KeyState<?> state) {
-    return rows.isEmpty(state) && undated.isEmpty(state);
+    return rows.isEmpty(state);
   }
 
   @Override
@@ -149,7 +153,7 @@ record DatedRows<R>(RowMap<R, Held> rows, JoinedRows<R> undated, StateTtl ttl)
 
   @Override
   public long expire(KeyState<?> state, long now) {
-    long[] next = {undated.expire(state, now)};
+    long[] next = {Long.MAX_VALUE};
     rows.forEach(
         state,
         (row, held) -> {

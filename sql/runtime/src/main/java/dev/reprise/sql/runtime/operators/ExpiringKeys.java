@@ -146,8 +146,7 @@ final class ExpiringKeys<K, I, T, S, O, D> {
     }
     Term held = state.get(TERM).first();
     if (held == null) { // Only the timer had its time, which was set before any stop was left out.
-      long due = Math.min(System.currentTimeMillis(), ttl.deadline(now));
-      held = new Term(due, due);
+      held = carried(Math.min(System.currentTimeMillis(), ttl.deadline(now)));
       state.get(TERM).add(held);
     }
     if (held.erasure > StateTtl.dueUpTo(state)) {
@@ -164,7 +163,12 @@ final class ExpiringKeys<K, I, T, S, O, D> {
     }
     Term stored = state.get(TERM).first();
     Long due = stored == null ? state.get(StateTtl.TIMER).timeOf(true) : null;
-    return due == null ? stored : new Term(due, due);
+    return due == null ? stored : carried(due);
+  }
+
+  private Term carried(long timerMillis) {
+    long deadline = timerMillis + input.graceMillis(ttl);
+    return new Term(deadline, input.dated() ? deadline + ttl.step() : deadline);
   }
 
   /** The key's term if this row writes it. */

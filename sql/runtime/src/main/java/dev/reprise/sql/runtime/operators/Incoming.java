@@ -10,18 +10,32 @@ import org.jspecify.annotations.Nullable;
  * the form in which it is stored, and its dates.
  *
  * @param dated whether any record may have dates
+ * @param relayed whether those may have passed a join, an UNNEST or another operator with state
  */
 public record Incoming<K, I, T>(
     KeyedFlow<K, I> records,
     Function<I, T> row,
     Function<I, @Nullable Dates> dates,
-    boolean dated) {
+    boolean dated,
+    boolean relayed) {
   public static <K, T> Incoming<K, T, T> plain(KeyedFlow<K, T> rows) {
-    return new Incoming<>(rows, it -> it, _ -> null, false);
+    return new Incoming<>(rows, it -> it, _ -> null, false, false);
   }
 
   public static <K, I, T> Incoming<K, I, T> dated(
-      KeyedFlow<K, I> records, Function<I, T> row, Function<I, @Nullable Dates> dates) {
-    return new Incoming<>(records, row, dates, true);
+      KeyedFlow<K, I> records,
+      Function<I, T> row,
+      Function<I, @Nullable Dates> dates,
+      boolean relayed) {
+    return new Incoming<>(records, row, dates, true, relayed);
+  }
+
+  /**
+   * How much later state is due that was stored without dates. Release 0.6.0 dropped many relayed
+   * renewals, so such state may fall due while its rows live on. Each of those is renewed or
+   * expires within a lifetime.
+   */
+  long graceMillis(StateTtl ttl) {
+    return relayed ? ttl.millis() : 0;
   }
 }

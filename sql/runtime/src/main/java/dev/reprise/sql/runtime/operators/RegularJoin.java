@@ -39,10 +39,11 @@ public final class RegularJoin {
       Outgoing<O, D> results) {
     boolean dated = lefts.rows.dated() || rights.rows.dated();
     StateTtl ttl = lifetime.dated(dated);
-    JoinedRows<L> leftRows = rows("left", lefts, rule, dated, ttl);
-    JoinedRows<R> rightRows = rows("right", rights, rule.mirrored(), dated, ttl);
-    var left = new Side<>(lefts, leftRows, rightRows, rule, ttl, results);
-    var right = new Side<>(rights, rightRows, leftRows, rule.mirrored(), ttl, results);
+    SideRows<L> leftRows = rows("left", lefts, rule, dated, ttl);
+    SideRows<R> rightRows = rows("right", rights, rule.mirrored(), dated, ttl);
+    var left = new Side<>(lefts, leftRows.current(), rightRows.current(), rule, ttl, results);
+    var right =
+        new Side<>(rights, rightRows.current(), leftRows.current(), rule.mirrored(), ttl, results);
     return ttl.sweeping(
         lefts
             .rows
@@ -54,6 +55,8 @@ public final class RegularJoin {
         Boolean.class,
         results.type(),
         (either, state, out) -> {
+          leftRows.adopt(state);
+          rightRows.adopt(state);
           switch (either) {
             case Either.Left<A, B>(A record) -> left.take(record, state, out);
             case Either.Right<A, B>(B record) -> right.take(record, state, out);
@@ -62,12 +65,13 @@ public final class RegularJoin {
         (state, now) -> Math.min(leftRows.expire(state, now), rightRows.expire(state, now)));
   }
 
-  private static <R> JoinedRows<R> rows(
+  private static <R> SideRows<R> rows(
       String name, Input<?, ?, R> input, JoinRule<R, ?, ?> rule, boolean dated, StateTtl ttl) {
-    JoinedRows<R> plain = JoinedRows.of(name, rule.leftType(), isCounted(rule), ttl, dated);
-    return input.rows.dated() || (dated && isCounted(rule))
-        ? DatedRows.of(name, rule.leftType(), plain, ttl)
-        : plain;
+    return new SideRows<>(
+        JoinedRows.of(name, rule.leftType(), isCounted(rule), ttl, dated),
+        DatedRows.of(name, rule.leftType(), ttl),
+        input.rows.dated() || (dated && isCounted(rule)),
+        input.rows.graceMillis(ttl));
   }
 
   /** Whether a left row is ever looked for again. An equal row then renews it. */
@@ -96,14 +100,10 @@ public final class RegularJoin {
       }
       long now = ttl.expires() ? StateTtl.now(state) : 0;
       Dates dates = ttl.expires() ? ttl.dates(given, now) : NEVER_EXPIRES;
-      if (others instanceof DatedRows<R> rows) {
-        rows.adopt(state);
-      }
-      if (own instanceof DatedRows<L> rows) {
-        rows.adopt(state);
-        if (weight > 0 && onlyRenews(rows, row, given, dates, now, state, out)) {
-          return;
-        }
+      if (own instanceof DatedRows<L> rows
+          && weight > 0
+          && onlyRenews(rows, row, given, dates, now, state, out)) {
+        return;
       }
       long deadline = weight > 0 ? dates.deadline() : own.find(state, row, dates.deadline());
       if (deadline == JoinedRows.ABSENT) {
