@@ -19,6 +19,7 @@ import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Caution;
 import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.Standing;
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
@@ -391,8 +392,12 @@ final class Attempt {
     return new Entry.EpochCommitted(number, barrier.epoch(), closedStartWall, snapshots);
   }
 
+  /** The timers of a Java pipeline go by the wall clock, so a restart would gain it nothing. */
   private boolean agedWhileFrozen(History history) {
-    return freezes.spoil(context.env.wallMillis(), context.now(), openEpoch, history.lastEpoch())
+    CodeFile file = version.submission().file();
+    return file != null
+        && file.isScript()
+        && freezes.spoil(context.env.wallMillis(), context.now(), openEpoch, history.lastEpoch())
         && Stream.concat(
                 history.snapshots().stream(),
                 nodes.values().stream()

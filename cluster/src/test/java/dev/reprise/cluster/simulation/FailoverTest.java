@@ -6,8 +6,10 @@ import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.StoreFull;
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -191,6 +194,24 @@ class FailoverTest {
     }
     rig.time.run(10_000);
     assertThat(rig.status("p").attempt()).isOne();
+  }
+
+  /** Only a script's state expires by a clock that can leave the stall out. */
+  @ParameterizedTest
+  @CsvSource({"p.jar, true, 1", "p.sql, false, 1", "p.sql, true, 2"})
+  void aStallRestartsOnlyAScriptWithClockTimers(String file, boolean timers, long attempt) {
+    var rig = new Rig(1, 3);
+    rig.world.clockTimers = timers;
+    Request.Submit plain =
+        World.submission("p", 3, Rig.ENDLESS, Rig.EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT);
+    Submission given = plain.submission().withFile(new CodeFile(file, "digest"));
+    rig.status(new Request.Submit(plain.id(), given, plain.plan()));
+    rig.time.run(3 * Rig.EPOCH_MILLIS);
+    rig.world.nodes.forEach(Host::pause);
+    rig.time.run(60_000);
+    rig.world.nodes.forEach(Host::resume);
+    rig.time.run(10_000);
+    assertThat(rig.status("p").attempt()).isEqualTo(attempt);
   }
 
   @ParameterizedTest

@@ -417,7 +417,8 @@ final class ModelTasks implements Deployment {
                             0,
                             -1,
                             Long.MIN_VALUE,
-                            i)))
+                            i,
+                            node.world.clockTimers)))
             .toList(),
         staged,
         1,

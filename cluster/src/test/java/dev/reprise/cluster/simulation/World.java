@@ -50,6 +50,9 @@ final class World {
   /** How many times a snapshot names each run, as if the state were large. */
   int runsAnObject = 1;
 
+  /** Whether snapshots say that their tasks have clock timers. */
+  boolean clockTimers;
+
   /** What lies beneath the output's directory. */
   final Bucket mountPoint = new Bucket("simulated:");
 
