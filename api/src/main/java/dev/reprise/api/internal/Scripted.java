@@ -11,6 +11,9 @@ public interface Scripted {
   /** How the name begins of a stored field that means nothing, and so may start empty. */
   String OPTIONAL_FIELD = "reprise_";
 
+  /** The name of a field that has a hash of a row's values, and so is as sensitive as they are. */
+  String FINGERPRINT_FIELD = OPTIONAL_FIELD + "row";
+
   /** The time of a timer of {@link #settledAtBarriers}, which only the end of input reaches. */
   long UNSETTLED = 1L << 60;
 

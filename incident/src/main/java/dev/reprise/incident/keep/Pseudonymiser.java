@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings;
@@ -31,6 +32,7 @@ import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.state.Cell;
+import dev.reprise.state.collection.TreeUpgrade;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -280,16 +282,27 @@ public record Pseudonymiser(
           Bytes.of(cell.key()),
           cell.parts().stream().map(it -> rewriteRow(Bytes.of(it.bytes()), table, task)).toList());
     }
-    byte[] value = cell.value();
+    Schema state = task.schema(task.operator().stateSchema());
+    Cell listed =
+        hasFingerprints(state) ? TreeUpgrade.editing(state, this::listedEdit).apply(cell) : cell;
+    byte[] value = listed.value();
     return new Cell(
         rewrite(
             Bytes.of(cell.key()), task.schema(task.operator().keySchema()), pseudonyms::replaceKey),
-        value == null
-            ? null
-            : rewrite(
-                Bytes.of(value), task.schema(task.operator().stateSchema()), pseudonyms::replace),
+        value == null ? null : rewrite(Bytes.of(value), state, pseudonyms::replace),
         cell.wake(),
-        cell.parts());
+        listed.parts());
+  }
+
+  /** A script keeps fingerprints only in lists whose order does not depend on them. */
+  private UnaryOperator<byte[]> listedEdit(Schema item) {
+    return hasFingerprints(item)
+        ? it -> rewrite(Bytes.of(it), item, pseudonyms::replace)
+        : it -> it;
+  }
+
+  private static boolean hasFingerprints(Schema schema) {
+    return schema.toString().contains('"' + Scripted.FINGERPRINT_FIELD + '"');
   }
 
   /**

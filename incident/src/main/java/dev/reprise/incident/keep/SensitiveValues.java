@@ -2,6 +2,7 @@ package dev.reprise.incident.keep;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.bundle.Bundle;
@@ -49,6 +50,7 @@ final class SensitiveValues {
           @Override
           public void data(JsonNode tree) {
             pseudonyms.note(tree);
+            tree.findValues(Scripted.FINGERPRINT_FIELD).forEach(pseudonyms::noteAnywhere);
             index(tree);
           }
 

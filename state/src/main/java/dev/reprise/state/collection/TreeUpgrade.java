@@ -8,6 +8,7 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.SameBytes;
 import dev.reprise.data.codec.Scalars;
+import dev.reprise.state.Cell;
 import dev.reprise.state.CellRewrite;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.apache.avro.Schema;
@@ -59,6 +61,26 @@ public final class TreeUpgrade {
                   label(lost.keySet().iterator().next()),
                   label(gained.keySet().iterator().next())));
     }
+  }
+
+  private TreeUpgrade(Schema state, Function<Schema, UnaryOperator<byte[]>> edits) {
+    was = state;
+    treesIn(state)
+        .forEach((name, entries) ->
+            trees.put(
+                name,
+                Objects.requireNonNull(values(entries)).stream()
+                    .map(it -> new Column(it, it, edits.apply(it)))
+                    .toList()));
+  }
+
+  /** Rewrites the values in a state's trees, each by the edit for its type, which it keeps. */
+  public static CellRewrite editing(Schema state, Function<Schema, UnaryOperator<byte[]>> edits) {
+    var trees = new TreeUpgrade(state, edits);
+    return (head, parts) -> {
+      byte[] value = head.value();
+      return value == null ? head : new Cell(head.key(), trees.apply(value, parts), head.wake());
+    };
   }
 
   /** The schema that resolution can take from one version to another once this has been applied. */

@@ -153,7 +153,7 @@ public final class TableReader {
     return rows(
         scan,
         true,
-        Stream.of(Scripted.OPTIONAL_FIELD + "file", "change_time", Scripted.OPTIONAL_FIELD + "row")
+        Stream.of(Scripted.OPTIONAL_FIELD + "file", "change_time", Scripted.FINGERPRINT_FIELD)
             .map(it -> new Field(it, time.type()))
             .toList(),
         source.fingerprints(scan).stream().map(row -> List.of(file, time, row)).toList());

@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.internal.Scripted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,9 +18,10 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
    *
    * @param time when it was sent, or {@link FolderChanges#UNTIMED_SNAPSHOT}, or null for no time
    * @param retracts whether it updates or deletes a row
-   * @param row a fingerprint of that row, or of a snapshot's. It is null if only the key is known
+   * @param reprise_row a fingerprint of that row, or of a snapshot's. It is null if only the key is
+   *     known. Its name is {@link Scripted#FINGERPRINT_FIELD}
    */
-  record Mark(@Nullable Long time, boolean retracts, boolean adds, @Nullable Long row) {
+  record Mark(@Nullable Long time, boolean retracts, boolean adds, @Nullable Long reprise_row) {
     boolean isTimed() {
       return time != null && time > 0;
     }
@@ -91,13 +93,14 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
     if (starts.isEmpty() || runs.stream().filter(ChangeRun::hasSnapshot).count() > 1) {
       return new Verdict<>(snapshot, false);
     }
-    Long row = snapshot.last.row;
-    if (row != null && starts.stream().anyMatch(it -> it.retracts && row.equals(it.row))) {
+    Long row = snapshot.last.reprise_row;
+    if (row != null && starts.stream().anyMatch(it -> it.retracts && row.equals(it.reprise_row))) {
       return new Verdict<>(newest, false);
     }
     boolean inDoubt =
         !snapshot.folder.equals(newest.folder)
-            && starts.stream().allMatch(it -> it.retracts && (it.row == null || row == null));
+            && starts.stream()
+                .allMatch(it -> it.retracts && (it.reprise_row == null || row == null));
     return new Verdict<>(inDoubt ? newest : snapshot, inDoubt);
   }
 
