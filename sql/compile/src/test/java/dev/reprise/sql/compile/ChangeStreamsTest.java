@@ -144,6 +144,9 @@ class ChangeStreamsTest {
             "a c 1;b u 2;b d 2;c c 4", 4,
             "a c 2 30;b c 1 10;b d 1 20;c c 3 5;c d 3 6", 2,
             "a c 2 30;b r 1 0;b u 4 40;c c 3 35", 4,
+            "a u 2 30 1;a u 3 40 2;b r 1 0", 3,
+            "a d 1 30 1;b r 1 0", 0,
+            "b r 1 0;a u 2 30 1", 2,
             "a u 2 30 1;b r 1 0;b u 1 10 1;c d 2 40 2", 0);
     try (var old = PipelineCode.load(Path.of("src/test/resources/partitions-by-0.6.0.jar"))) {
       histories.forEach((history, last) -> {

@@ -22,6 +22,18 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
    *     known. Its name is {@link Scripted#FINGERPRINT_FIELD}
    */
   record Mark(@Nullable Long time, boolean retracts, boolean adds, @Nullable Long reprise_row) {
+    /** Stands for a row that release 0.6.0 read, and so did not fingerprint. */
+    static final long UNRECORDED = 1;
+
+    /** A row that was not recorded is taken for the same, as it was by the release that read it. */
+    boolean retractsRowOf(Mark snapshot) {
+      Long other = snapshot.reprise_row;
+      return retracts
+          && (Objects.equals(reprise_row, UNRECORDED)
+              || Objects.equals(other, UNRECORDED)
+              || (other != null && other.equals(reprise_row)));
+    }
+
     boolean isTimed() {
       return time != null && time > 0;
     }
@@ -94,7 +106,7 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
       return new Verdict<>(snapshot, false);
     }
     Long row = snapshot.last.reprise_row;
-    if (row != null && starts.stream().anyMatch(it -> it.retracts && row.equals(it.reprise_row))) {
+    if (starts.stream().anyMatch(it -> it.retractsRowOf(snapshot.last))) {
       return new Verdict<>(newest, false);
     }
     boolean inDoubt =

@@ -175,10 +175,11 @@ public final class FolderChanges<C extends Weighted<C>> {
 
   private static Mark markOf(Weighted<?> change, Origin from) {
     boolean adds = change.weight() > 0;
-    Long row = from.row();
-    boolean updates = row != null && !Objects.equals(from.time(), UNTIMED_SNAPSHOT);
-    return new Mark(
-        from.time(), !adds || updates, adds, row == null || row == ONLY_A_KEY ? null : row);
+    Long time = from.time();
+    boolean snapshot = time != null && time <= 0; // Release 0.6.0 kept a time of 0 as it came.
+    Long row = snapshot && from.row() == null ? Long.valueOf(Mark.UNRECORDED) : from.row();
+    boolean updates = row != null && !snapshot;
+    return new Mark(time, !adds || updates, adds, row == null || row == ONLY_A_KEY ? null : row);
   }
 
   private ChangeRun<C> runOf(@Nullable Mark first, C change) {
@@ -226,7 +227,8 @@ public final class FolderChanges<C extends Weighted<C>> {
     }
     ChangeRun<C> first = runs.getFirst();
     if (!whole && first.last().isTimed()) {
-      runs.set(0, runOf(new Mark(first.last().time(), true, false, null), first.change()));
+      runs.set(
+          0, runOf(new Mark(first.last().time(), true, false, Mark.UNRECORDED), first.change()));
     }
     runs.sort((a, b) -> compare(a.folder(), b.folder()));
     return runs;
