@@ -1,6 +1,6 @@
 # One key's series of timers holds an epoch open
 
-**Found by** the independent check of load, a model. **It is still open,** and [its case](../../faults/known/load/one-keys-timers-hold-the-epoch.sh) stays.
+**Found by** the independent check of load, a model. **Fixed** for most pipelines by [holding the record over the barrier](../records-held-over-a-barrier.md), after the five looks below. `HeldRecordsModelTest` covers it.
 
 **How it shows.** A key's second record comes 20,000 ticks of its timer after its first. All the ticks fall in one epoch. Nothing is lost or wrong, but output waits.
 

@@ -1,6 +1,6 @@
 # Timers before a window hold the epoch
 
-**Open.** The case is `faults/known/load/timers-before-a-window-hold-the-epoch.sh`.
+**Fixed** for most pipelines by [holding the records over the barrier](../records-held-over-a-barrier.md), which is the last design below. `HeldRecordsModelTest` covers it.
 
 **Found by** a tester of fixes, a model, in landing 3. It came with [the fix for windows behind timers](window-behind-timers-depends-on-speed.md). Release 0.3.0 does not have it.
 

@@ -88,6 +88,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended, boolea
       if (!add(run, archive, next, history.lastEpoch())) {
         return new Repair(run.result(true), null, false, false);
       }
+      run.flow.checkHeld();
       Trial trial = run.result(true);
       if (!history.ended()) {
         run.lines.writeKeys(folder.resolve(RepairedState.KEYS));

@@ -22,6 +22,7 @@ import dev.reprise.replay.verify.Replay;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.HeldClock;
+import dev.reprise.runtime.Impatience;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Quiescence;
 import dev.reprise.runtime.Report;
@@ -326,6 +327,12 @@ public final class Recording implements AutoCloseable {
   /** Lets time pass for idleness and grace only in {@link #awaitIdle}. Call it before starting. */
   public Recording holdingTheClock() {
     clock = HeldClock.of(worker);
+    return this;
+  }
+
+  /** Lets barriers pass a record that has waited so long for timers. */
+  public Recording passingRecordsAfter(Duration wait) {
+    Impatience.set(worker, wait);
     return this;
   }
 

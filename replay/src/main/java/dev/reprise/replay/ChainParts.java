@@ -122,6 +122,11 @@ public final class ChainParts implements Closeable {
     return limits.contains(Contents.Chain.onlyProductionsKeys(operator));
   }
 
+  /** Whether the operator handled some records in a later epoch than they were sent in. */
+  public boolean hasHeldRecords(String operator) {
+    return limits.contains(Contents.Chain.heldRecords(operator));
+  }
+
   /** Whether some of the source's lines that sent the operator nothing were left out. */
   public boolean lacksDroppedLines(String source, String operator) {
     return limits.contains(Contents.Chain.lacksDroppedLines(source, operator));

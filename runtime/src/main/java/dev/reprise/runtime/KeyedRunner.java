@@ -3,13 +3,17 @@ package dev.reprise.runtime;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.batch.Rows;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.task.ClockTimerIndex;
+import dev.reprise.engine.task.HeldRecord;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Holding;
 import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.runtime.exchange.KeyedDriver;
 import dev.reprise.state.KeyedState;
@@ -31,6 +35,9 @@ final class KeyedRunner extends TaskRunner {
 
   /** How long timers may hold up the records that a barrier is behind. */
   private static final long PATIENCE_NANOS = 100_000_000;
+
+  /** A key with no more due timers than this is always visited in one event. */
+  private static final int TIMERS_A_VISIT = 64;
 
   /**
    * What a read of cold keys is taken to last, if the store is slow enough to read them together.
@@ -61,7 +68,15 @@ final class KeyedRunner extends TaskRunner {
   /** When a step last began, or left off firing, with no timer due. */
   private long caughtUpAt = System.nanoTime();
 
-  /** Whether records have gone ahead of timers since then. */
+  /** When a record was last handled, or none was waiting for timers. */
+  private long movedAt = System.nanoTime();
+
+  private boolean mayHold;
+  private boolean visitStopped;
+  private Holding holding = Holding.NONE;
+  private @Nullable HeldSnapshots heldSnapshots;
+
+  /** Whether records have gone ahead of timers since it last caught up. */
   private boolean overtaken;
 
   /**
@@ -100,7 +115,12 @@ final class KeyedRunner extends TaskRunner {
     Plan written = Objects.requireNonNullElse(owner.assignment.restoredPlan(), plan);
     var from =
         new TaskStart(owner.worker.state.store(), written, owner.assignment.restore(), plan, self);
-    LogHeader start = header(inbox.watermark(), Long.MIN_VALUE, List.of());
+    List<HeldRecord> held = from.heldRecords();
+    long watermark =
+        held.isEmpty()
+            ? inbox.watermark()
+            : Math.min(inbox.watermark(), held.getFirst().watermark());
+    LogHeader start = header(watermark, Long.MIN_VALUE, List.of());
     TaskStart.Opened opened = from.open(dataflow, start, from.tables(), this::openState);
     task = opened.task();
     state = opened.state();
@@ -119,22 +139,33 @@ final class KeyedRunner extends TaskRunner {
     driver =
         new KeyedDriver(
             dataflow, plan, self, inbox, task, clockTimerIndex, owner.assignment.level());
+    driver.restore(held);
+    holding = driver.holding();
+    heldSnapshots = new HeldSnapshots(() -> from.openEmpty(this::newState));
+    mayHold =
+        driver.canHold()
+            && Rule.HELD_RECORDS.isIn(owner.assignment.level())
+            && Holding.suits(plan, owner.assignment.submission().inputs());
+    movedAt = System.nanoTime();
     return task;
   }
 
   private KeyedState openState(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {
-    KeyedState opened =
-        owner.worker.state.open(
-            new StateSpec(
-                keyGroups,
-                firstGroup,
-                lastGroup,
-                runs,
-                owner.uploads,
-                epoch -> owner.objectName(epoch, Layout.Kind.STATE),
-                owner.runPacks));
+    KeyedState opened = newState(keyGroups, firstGroup, lastGroup, runs);
     openedStates.add(opened);
     return opened;
+  }
+
+  private KeyedState newState(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {
+    return owner.worker.state.open(
+        new StateSpec(
+            keyGroups,
+            firstGroup,
+            lastGroup,
+            runs,
+            owner.uploads,
+            epoch -> owner.objectName(epoch, Layout.Kind.STATE),
+            owner.runPacks));
   }
 
   @Override
@@ -156,7 +187,17 @@ final class KeyedRunner extends TaskRunner {
     boolean hurried = now - caughtUpAt > PATIENCE_NANOS && barrierIsComing();
     // The sources stop before any more credit reaches them, so only what is in flight can overtake.
     overtaken |= hurried && driver.waitsForTimers(false);
-    inbox.pauseSenders(overtaken || shipper.paused());
+    inbox.pauseSenders(overtaken || driver.hasPolledAhead() || shipper.paused());
+    if (!driver.waitsForTimers(false)) {
+      movedAt = now;
+    } else if (hurried
+        && mayHold
+        && (driver.hasPolledAhead() || now - movedAt > owner.worker.longestWaitForTimersNanos)) {
+      if (letBarrierPass()) {
+        takeInHand(0);
+        return 0;
+      }
+    }
     if (arrival == null) {
       return firing ? 0 : Math.min(sleep, Math.max(0, inbox.graceLeftNanos()));
     }
@@ -168,6 +209,16 @@ final class KeyedRunner extends TaskRunner {
     // Until a barrier comes, nothing shows whether the records would go ahead of the timers.
     takeInHand(barrierIsComing() ? recordsLeft() : 0);
     return 0;
+  }
+
+  /** Ends the epoch ahead of the records that wait, and says whether its barrier had arrived. */
+  private boolean letBarrierPass() {
+    for (Inbox.Arrival next; (next = driver.pollAhead()) != null; ) {
+      if (align(next)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int recordsLeft() {
@@ -219,11 +270,16 @@ final class KeyedRunner extends TaskRunner {
     for (LogEntry.Cause next; (next = driver.next(hurried)) != null; ) {
       restore.run();
       if (next instanceof LogEntry.DueKeys overdue) {
-        fireTimers(() -> apply(overdue));
+        fireTimers(() -> visit(overdue));
       } else {
         applyRecords(next);
       }
       driver.afterCause();
+      if (visitStopped) {
+        visitStopped = false;
+        driver.visitAgain();
+        break;
+      }
     }
     eventsSinceRing += task.outbox().events() - before;
     if (driver.hasMore()) {
@@ -232,16 +288,41 @@ final class KeyedRunner extends TaskRunner {
     current = null;
     restoreCalls = null;
     batch.release();
-    Barrier barrier = batch.barrier();
-    if (barrier != null) {
-      record(new LogEntry.Aligned(arrival.channel()));
-      if (inbox.allAligned()) {
-        task.checkSettled();
-        endEpoch(barrier);
-        timerEvents = 0;
-        driver.beginEpoch(barrier.standings());
-        holdUp = driver.holdUp();
-      }
+    align(arrival);
+  }
+
+  /** Takes an arrival's barrier, if it has one, and returns whether that ended the epoch. */
+  private boolean align(Inbox.Arrival arrival) {
+    Barrier barrier = arrival.batch().barrier();
+    if (barrier == null) {
+      return false;
+    }
+    record(new LogEntry.Aligned(arrival.channel()));
+    if (!inbox.allAligned()) {
+      return false;
+    }
+    task.checkSettled();
+    holding = driver.holding();
+    for (HeldRecord held : holding.records()) {
+      record(new LogEntry.Held(holding.channels().get(held.place()), held.bytes()));
+    }
+    recordsAfterCurrent -= recordsHandled();
+    endEpoch(barrier);
+    timerEvents = 0;
+    driver.beginEpoch(barrier.standings());
+    holdUp = driver.holdUp();
+    return true;
+  }
+
+  /** Where a barrier may pass among one key's timers, their visit must leave off in time. */
+  private void visit(LogEntry.DueKeys overdue) {
+    if (mayHold) {
+      taskEffects.outside.enter();
+      LogEntry.DueKeys done = task.visitSlice(overdue, TIMERS_A_VISIT);
+      applied(done);
+      visitStopped = !done.equals(overdue);
+    } else {
+      apply(overdue);
     }
   }
 
@@ -250,6 +331,9 @@ final class KeyedRunner extends TaskRunner {
     readingOrder.beginRecords(positions, positionsUsed);
     apply(piece);
     positionsUsed += (int) (task.outbox().events() - before);
+    if (mayHold && task.outbox().events() > before) {
+      movedAt = System.nanoTime();
+    }
   }
 
   private void fireSlice() {
@@ -302,7 +386,19 @@ final class KeyedRunner extends TaskRunner {
 
   @Override
   boolean inputIdle() {
-    return inbox.idle();
+    return inbox.idle() && holding.records().isEmpty();
+  }
+
+  @Override
+  Holding holding() {
+    return holding;
+  }
+
+  @Override
+  long snapshotWatermark() {
+    return holding.records().isEmpty()
+        ? task.recordedWatermark()
+        : Math.max(holding.records().getLast().watermark(), EndOfInput.last(inbox.watermark()));
   }
 
   @Override
@@ -323,6 +419,7 @@ final class KeyedRunner extends TaskRunner {
   @Override
   CompletableFuture<List<Run>> snapshotState(long endedEpoch) {
     CompletableFuture<List<Run>> runs = Objects.requireNonNull(state).snapshot(endedEpoch);
+    runs = Objects.requireNonNull(heldSnapshots).snapshot(endedEpoch, holding.records(), runs);
     return clockTimerIndex == null ? runs : clockTimerIndex.snapshot(endedEpoch, runs);
   }
 
@@ -336,6 +433,9 @@ final class KeyedRunner extends TaskRunner {
     }
     if (clockTimerIndex != null) {
       clockTimerIndex.close();
+    }
+    if (heldSnapshots != null) {
+      heldSnapshots.close();
     }
   }
 }

@@ -5,6 +5,8 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Mark;
 import dev.reprise.capture.log.SegmentNotes;
 import dev.reprise.capture.recorder.LogWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
 import dev.reprise.engine.task.Task;
 import java.util.Arrays;
 import java.util.List;
@@ -64,6 +66,15 @@ final class LogMarker {
         : length >= 2 * ChunkPool.CHUNK_BYTES || notes.full(length)) {
       endSegment();
       beginSegment();
+    }
+  }
+
+  /** Follows such an entry into the log. */
+  void held(LogEntry.Held held) {
+    Bytes records = held.records();
+    for (var all = new Records().reset(records.array(), records.from(), records.to());
+        all.next(); ) {
+      received[held.channel()]++;
     }
   }
 

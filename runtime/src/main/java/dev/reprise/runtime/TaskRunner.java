@@ -23,6 +23,7 @@ import dev.reprise.engine.task.Task;
 import dev.reprise.host.Interrupts;
 import dev.reprise.host.Thrown;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Holding;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.Json;
@@ -44,6 +45,7 @@ import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -374,6 +376,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     if (log != null) {
       log.append(entry);
     }
+    if (marker != null && entry instanceof LogEntry.Held records) {
+      marker.held(records);
+    }
   }
 
   /** Whether this task must record its own output to the operator, which won't. */
@@ -427,7 +432,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       log.finish();
       log = null;
     }
-    long watermark = task.recordedWatermark();
+    long watermark = snapshotWatermark();
     Long last =
         task instanceof SourceTask && lastWatermark() != Long.MIN_VALUE ? lastWatermark() : null;
     long dropped = droppedBefore + task.outbox().droppedTimers();
@@ -479,12 +484,26 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     beginEpoch();
   }
 
+  /** The watermark of its input after all that it has been sent. */
+  long snapshotWatermark() {
+    return task.recordedWatermark();
+  }
+
+  /** The records that it began the epoch with, or is ending it with. */
+  Holding holding() {
+    return Holding.NONE;
+  }
+
   private LogHeader header() {
     return header(task.recordedWatermark(), task.emittedWatermark(), positions());
   }
 
   final LogHeader header(long watermark, long emittedWatermark, List<Position> positions) {
     Assignment assignment = owner.assignment;
+    Map<String, String> environment = JvmSettings.of(assignment);
+    if (!holding().channels().isEmpty()) {
+      environment.put(LogHeader.CARRIED, LogHeader.carriedOn(holding().channels()));
+    }
     return new LogHeader(
         assignment.submission().name(),
         assignment.attempt(),
@@ -497,7 +516,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         emittedWatermark,
         positions,
         captured,
-        JvmSettings.of(assignment),
+        environment,
         taskEffects.origin,
         assignment.level());
   }

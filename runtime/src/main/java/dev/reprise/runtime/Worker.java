@@ -48,6 +48,12 @@ public final class Worker implements AutoCloseable {
   /** Times how long inputs are quiet, and their grace to wake. A test may bring its own. */
   volatile DriverClock clock = DriverClock.SYSTEM;
 
+  /**
+   * How long one record may wait for timers before a barrier passes it. It is long, since a trial
+   * can't start where records are held. A test may shorten it.
+   */
+  volatile long longestWaitForTimersNanos = 2_000_000_000;
+
   final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
 
   /** A worker whose logs wait only in memory. */

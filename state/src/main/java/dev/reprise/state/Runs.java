@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Divides runs among tasks. */
 public final class Runs {
@@ -58,20 +59,26 @@ public final class Runs {
   /** The runs that a task starts from, whatever parallelism wrote them. Nothing is rewritten. */
   public static List<Run> forTask(
       List<TaskSnapshot> ofOneOperator, int firstKeyGroup, int lastKeyGroup) {
-    return within(ofOneOperator, false, firstKeyGroup, lastKeyGroup);
+    return within(ofOneOperator, run -> !run.alarms() && !run.held(), firstKeyGroup, lastKeyGroup);
   }
 
   /** As {@link #forTask}, for the index of its clock timers. */
   public static List<Run> ofClockTimers(
       List<TaskSnapshot> ofOneOperator, int firstKeyGroup, int lastKeyGroup) {
-    return within(ofOneOperator, true, firstKeyGroup, lastKeyGroup);
+    return within(ofOneOperator, Run::alarms, firstKeyGroup, lastKeyGroup);
+  }
+
+  /** As {@link #forTask}, for the records that it has yet to handle. */
+  public static List<Run> ofHeldRecords(
+      List<TaskSnapshot> ofOneOperator, int firstKeyGroup, int lastKeyGroup) {
+    return within(ofOneOperator, Run::held, firstKeyGroup, lastKeyGroup);
   }
 
   private static List<Run> within(
-      List<TaskSnapshot> ofOneOperator, boolean clockTimers, int firstKeyGroup, int lastKeyGroup) {
+      List<TaskSnapshot> ofOneOperator, Predicate<Run> kind, int firstKeyGroup, int lastKeyGroup) {
     return ofOneOperator.stream()
         .flatMap(task -> task.runs().stream())
-        .filter(run -> run.alarms() == clockTimers)
+        .filter(kind)
         .filter(run -> run.firstKeyGroup() <= lastKeyGroup && run.lastKeyGroup() >= firstKeyGroup)
         .map(run -> run.within(firstKeyGroup, lastKeyGroup))
         .toList();

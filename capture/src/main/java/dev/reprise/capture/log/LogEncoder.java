@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Result    watermark: t, readings (the rest)                   see {@link TraceCodec}
  * Aligned   channel
  * Output    route                                               records
+ * Held      channel                                             records
  * Anchors                                                       anchors
  * Trailer   events, outputs, state digest: i64
  * </pre>
@@ -75,6 +76,7 @@ public final class LogEncoder {
   static final int FIRED = 14;
   static final int PACKED_LINES = 18;
   static final int WATERMARKS = 24;
+  static final int HELD = 25;
 
   private final ByteWriter fields = new ByteWriter();
   private final ByteWriter head = new ByteWriter();
@@ -130,6 +132,10 @@ public final class LogEncoder {
       case LogEntry.Output output -> {
         fields.writeVarint(output.route());
         write(OUTPUT, output.records());
+      }
+      case LogEntry.Held held -> {
+        fields.writeVarint(held.channel());
+        write(HELD, held.records());
       }
       case LogEntry.Anchors anchors -> write(ANCHORS, anchors.anchors());
       case LogEntry.Header header -> {

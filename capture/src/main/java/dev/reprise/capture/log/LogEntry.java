@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One step of a log. A log is a {@link Header}, any number of {@link Cause}s each followed by its
- * {@link Result}, with {@link Aligned}, {@link Output} and {@link Anchors} between those pairs, and
- * a {@link Trailer}.
+ * {@link Result}, with {@link Aligned}, {@link Output}, {@link Held} and {@link Anchors} between
+ * those pairs, and a {@link Trailer}.
  */
 public sealed interface LogEntry {
   record Header(LogHeader header) implements LogEntry {}
@@ -161,7 +161,8 @@ public sealed interface LogEntry {
   /**
    * Visits keys whose timers were due out of turn. The clock and the watermark decide which fire.
    *
-   * @param keys as records without values
+   * @param keys as records. One has a value only if its visit stopped while more were due, and that
+   *     says how many times were fired, as a varint
    */
   record DueKeys(Bytes keys) implements Cause {}
 
@@ -185,6 +186,12 @@ public sealed interface LogEntry {
    * The next records on a route whose consumer is not recorded. They are in their causes' segment.
    */
   record Output(int route, Bytes records) implements LogEntry {}
+
+  /**
+   * The last records of a channel, which the barrier passed as they waited for timers. They are no
+   * events here, and come again in a later log, as {@link LogHeader#carried} says.
+   */
+  record Held(int channel, Bytes records) implements LogEntry {}
 
   /** May end a segment. See {@link SegmentNotes}; a replay does not need it. */
   record Anchors(Bytes anchors) implements LogEntry {}

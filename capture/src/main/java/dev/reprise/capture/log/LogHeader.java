@@ -1,11 +1,18 @@
 package dev.reprise.capture.log;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+
 import dev.reprise.data.record.Rule;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +63,27 @@ public record LogHeader(
 
   /** In the environment, {@link #stoppedMillis} unless that is 0. */
   public static final String STOPPED = "stopped-millis";
+
+  /** In the environment, {@link #carried} unless that is empty, as in {@code 0:3,2:1}. */
+  public static final String CARRIED = "carried";
+
+  /** By channel, how many of the log's first records were sent in earlier epochs. */
+  public Map<Integer, Long> carried() {
+    return Stream.of(environment.getOrDefault(CARRIED, "").split(",", -1))
+        .filter(one -> !one.isEmpty())
+        .map(one -> one.split(":", -1))
+        .collect(toMap(it -> Integer.valueOf(it[0]), it -> Long.valueOf(it[1])));
+  }
+
+  /** The value of {@link #CARRIED} for records that came on these channels. */
+  public static String carriedOn(List<Integer> channels) {
+    return channels.stream()
+        .collect(groupingBy(it -> it, TreeMap::new, counting()))
+        .entrySet()
+        .stream()
+        .map(it -> it.getKey() + ":" + it.getValue())
+        .collect(joining(","));
+  }
 
   /** How far the clock by which a script's state expires is behind the recorded one. */
   public long stoppedMillis() {

@@ -71,6 +71,7 @@ public final class LogReader {
       case LogEncoder.ALIGNED -> new LogEntry.Aligned((int) fields.readVarint());
       case LogEncoder.OUTPUT ->
           new LogEntry.Output((int) fields.readVarint(), Rows.canonical(payload));
+      case LogEncoder.HELD -> new LogEntry.Held((int) fields.readVarint(), payload);
       case LogEncoder.DUE_KEYS -> new LogEntry.DueKeys(payload);
       case LogEncoder.ANCHORS -> new LogEntry.Anchors(payload);
       case LogEncoder.TRAILER ->

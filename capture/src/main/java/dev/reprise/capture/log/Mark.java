@@ -19,7 +19,7 @@ import java.util.List;
  *
  * @param offset in the log's bytes before compression
  * @param filters how many of the segments before it have a {@link SegmentFilter}
- * @param received the records taken from each channel
+ * @param received the records of each channel, whether they were handled or held
  */
 public record Mark(
     long offset,

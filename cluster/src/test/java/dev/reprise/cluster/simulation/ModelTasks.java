@@ -418,7 +418,8 @@ final class ModelTasks implements Deployment {
                             -1,
                             Long.MIN_VALUE,
                             i,
-                            node.world.clockTimers)))
+                            node.world.clockTimers,
+                            false)))
             .toList(),
         staged,
         1,

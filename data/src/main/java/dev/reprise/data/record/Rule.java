@@ -82,6 +82,8 @@ public enum Rule {
   HIDDEN_CHANGES(6),
   /** An input waits for the bounded broadcast tables that its records will meet. */
   TABLE_WAIT(7),
+  /** A key's visit may stop among its timers, and a barrier may pass the records that wait. */
+  HELD_RECORDS(7),
   /** More records are proved unchanged, so fewer are made again and found not to repeat. */
   WIDER_WITNESS(7);
 

@@ -46,6 +46,12 @@ public final class EventSlot {
   /** The operator's input watermark, which is {@link Long#MAX_VALUE} once that has ended. */
   public long watermark = Long.MIN_VALUE;
 
+  /** How many times' timers a visit of the key may fire. */
+  public int visitLimit = Integer.MAX_VALUE;
+
+  /** Whether the visit reached that limit with more of them due. */
+  public boolean visitStopped;
+
   /** The last watermark before the end. It is not known by the rules of release 0.3.0. */
   private long beforeEnd = Long.MIN_VALUE;
 
@@ -62,6 +68,12 @@ public final class EventSlot {
     this.state = state;
     this.prefetched = state.prefetched();
     raiseWatermark(start.watermark());
+  }
+
+  /** Whether a visit that has fired so many times' timers, and has more due, may go on. */
+  boolean visitGoesOn(long fired) {
+    visitStopped = visitLimit != Integer.MAX_VALUE && fired >= visitLimit;
+    return !visitStopped;
   }
 
   boolean follows(Rule rule) {

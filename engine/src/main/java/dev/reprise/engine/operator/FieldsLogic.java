@@ -242,7 +242,12 @@ public final class FieldsLogic<K, T, S, R>
   @Override
   public void onDueKey() {
     load(true);
-    while (!slot.oldRules && firstDue() != NO_WAKE && firstDue() <= slot.watermark) {
+    for (long fired = 0;
+        !slot.oldRules
+            && firstDue() != NO_WAKE
+            && firstDue() <= slot.watermark
+            && slot.visitGoesOn(fired);
+        fired++) {
       if (moveToFirstDue()) {
         fireChain();
       }

@@ -56,7 +56,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic {
   @Override
   public void onDueKey() {
     ValueState<S> state = load();
-    while (EventTimes.overdue(slot)) {
+    for (long fired = 0; EventTimes.overdue(slot) && slot.visitGoesOn(fired); fired++) {
       outbox.time(slot.wake);
       slot.wake = KeyedState.NO_WAKE;
       fire(state);

@@ -8,6 +8,7 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.batch.RowCodec;
 import dev.reprise.data.batch.Rows;
+import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
@@ -190,7 +191,7 @@ public final class KeyedTask implements Task {
         cursor.moveTo(timers.time(), timers.key());
         fire(0);
       }
-      case LogEntry.DueKeys dueKeys -> visit(dueKeys.keys());
+      case LogEntry.DueKeys dueKeys -> visit(dueKeys, Integer.MAX_VALUE);
       case LogEntry.Lines _ -> throw new Malformed("a keyed operator's log has a source's lines");
     }
   }
@@ -284,8 +285,23 @@ public final class KeyedTask implements Task {
     slot.endEvent(outbox);
   }
 
-  private void visit(Bytes keys) {
+  /**
+   * Visits keys until one has timers due at more than {@code limit} times, and returns the cause
+   * that does the same. That equals {@code due} unless it stopped short.
+   */
+  public LogEntry.DueKeys visitSlice(LogEntry.DueKeys due, int limit) {
+    outbox.enter();
+    movedClockTimers.clear();
+    return visit(due, limit);
+  }
+
+  private LogEntry.DueKeys visit(LogEntry.DueKeys due, int limit) {
+    Bytes keys = due.keys();
+    LogEntry.DueKeys done = due;
     for (var all = new Records().reset(keys.array(), keys.from(), keys.to()); all.next(); ) {
+      var value = new ByteReader().reset(all.array(), all.valueOffset(), all.end());
+      slot.visitLimit = value.remaining() == 0 ? limit : (int) value.readVarint();
+      slot.visitStopped = false;
       hashes[0] = all.keyHash();
       noteKeys(1);
       slot.openInState(all.array(), all.keyOffset(), all.keyLength(), hashes[0]);
@@ -304,8 +320,22 @@ public final class KeyedTask implements Task {
             e);
       }
       slot.endEvent(outbox);
+      if (slot.visitStopped && limit != Integer.MAX_VALUE) {
+        done = stoppedAt(keys, all, limit);
+        break;
+      }
     }
     advance(state.firstDue(slot.watermark, dueKey));
+    return done;
+  }
+
+  private static LogEntry.DueKeys stoppedAt(Bytes keys, Records last, int limit) {
+    var out = new ByteWriter();
+    out.write(keys.array(), keys.from(), last.start() - keys.from());
+    int value = Records.begin(out, last.array(), last.keyOffset(), last.keyLength(), last.time());
+    out.writeVarint(limit);
+    Records.finish(out, value);
+    return new LogEntry.DueKeys(Bytes.of(out));
   }
 
   /** Whether the operator has clock timers, and so needs a {@link ClockTimerIndex}. */

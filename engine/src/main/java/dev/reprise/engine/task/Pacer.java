@@ -66,6 +66,16 @@ public final class Pacer {
     return batch != null;
   }
 
+  /** How many of the batch's records have been given out, while it {@link #hasMore has more}. */
+  public int given() {
+    return firstRow;
+  }
+
+  /** Says that the visit which it last gave out stopped short, so that it gives another. */
+  public void visitAgain() {
+    visited = false;
+  }
+
   /**
    * Whether the next piece must wait if timers are due.
    *

@@ -87,9 +87,29 @@ public record TaskStart(
 
   /** Opens the index of its clock timers, which is the caller's to close. */
   public ClockTimerIndex clockTimerIndex(StateOpener opener) {
-    List<TaskSnapshot> own =
-        snapshots.stream().filter(it -> it.operator().equals(task.operator().name())).toList();
-    return new ClockTimerIndex(open(Runs.ofClockTimers(own, firstGroup(), lastGroup()), opener));
+    return new ClockTimerIndex(open(Runs.ofClockTimers(own(), firstGroup(), lastGroup()), opener));
+  }
+
+  /** The records of its keys that the snapshots' barrier passed, in the order to handle them. */
+  public List<HeldRecord> heldRecords() {
+    List<Run> runs = Runs.ofHeldRecords(own(), firstGroup(), lastGroup());
+    if (runs.isEmpty()) {
+      return List.of();
+    }
+    Plan.Operator operator = task.operator();
+    if (!written.operator(operator.name()).inputSchema().equals(operator.inputSchema())) {
+      throw new IllegalStateException(operator.name() + " holds records of another type");
+    }
+    return HeldRecord.read(store, written.keyGroups(), runs);
+  }
+
+  /** Opens a state of its key groups that holds nothing. */
+  public KeyedState openEmpty(StateOpener opener) {
+    return open(List.of(), opener);
+  }
+
+  private List<TaskSnapshot> own() {
+    return snapshots.stream().filter(it -> it.operator().equals(task.operator().name())).toList();
   }
 
   private KeyedState open(List<Run> runs, StateOpener opener) {

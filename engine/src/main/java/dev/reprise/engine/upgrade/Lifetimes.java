@@ -25,7 +25,7 @@ public final class Lifetimes {
 
   private Lifetimes() {}
 
-  static long of(Plan.Operator operator) {
+  public static long of(Plan.Operator operator) {
     return operator.kind() == Plan.Kind.PROCESS
         ? Logic.Processed.lifetimeOf(StateUpgrade.parse(operator.stateSchema()))
         : FOR_EVER;

@@ -2,12 +2,14 @@ package dev.reprise.history.flow;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.batch.Rows;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.output.ReadingPositions;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.history.flow.Passage.Sent;
 import dev.reprise.history.flow.Passage.Signal;
+import dev.reprise.history.lines.RecordedCauses;
 import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.runtime.exchange.Batch;
@@ -35,6 +37,7 @@ final class ChannelCursor {
   private final boolean logsIdleness;
 
   private Passages waiting = new Passages();
+  private final List<Passage> held = new ArrayList<>();
 
   /** The last signal that has been passed. */
   private @Nullable Signal signal;
@@ -78,6 +81,47 @@ final class ChannelCursor {
       sent.carryOn(idleAtBarrier); // Only production's sender woke.
     }
     idleAtBarrier = null;
+    sent.carryOnHeld(held);
+    held.clear();
+  }
+
+  /**
+   * Leaves the rest to the next epoch, as production's barrier passed it. It is copied, since the
+   * epoch's traffic is freed, and causes are forgotten, since they count within their epoch.
+   */
+  void hold() {
+    for (Passage next; (next = waiting.peek()) != null; waiting.remove()) {
+      held.add(
+          next instanceof Sent it
+              ? new Sent(
+                  it.replaced(),
+                  it.count(),
+                  Bytes.of(it.records().toArray()),
+                  it.stamps(),
+                  it.positions(),
+                  it.clock(),
+                  RecordedCauses.UNKNOWN)
+              : next);
+    }
+    open = open == null ? null : Bytes.of(open.toArray());
+  }
+
+  /** Whether it {@link #hold holds} just these records, and its sender kept production's time. */
+  boolean holdsOnly(Bytes records) {
+    var own = new ByteWriter();
+    boolean inTime = signal == null || signal.is() == signal.was();
+    Bytes rest = open;
+    for (Passage next : held) {
+      switch (next) {
+        case Signal it -> inTime &= it.is() == it.was();
+        case Sent it -> {
+          Bytes some = rest == null ? it.records() : rest;
+          own.write(some.array(), some.from(), some.length());
+          rest = null;
+        }
+      }
+    }
+    return inTime && Bytes.of(own).equals(records);
   }
 
   /** The places of records that only production sent say nothing of this sender. */

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.OutsideReadings;
+import dev.reprise.capture.log.StoredLog;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteWriter;
@@ -14,6 +16,7 @@ import dev.reprise.data.record.Records;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.task.ClockTimerIndex;
+import dev.reprise.engine.task.HeldRecord;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.engine.task.TimeUse;
@@ -43,6 +46,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +108,12 @@ final class KeyedRun extends TaskRun {
   /** When each key whose first clock timer was already due as it was set last had an event. */
   private final Map<Bytes, Long> setLate = new HashMap<>();
 
+  /** The records that production's attempt began with, and has yet to handle. */
+  private final Queue<HeldRecord> toRestore = new ArrayDeque<>();
+
+  /** Whether those, or the rise of the watermark that follows them, are still to come. */
+  private boolean restoring;
+
   private boolean changed;
   private long visits;
 
@@ -137,6 +147,9 @@ final class KeyedRun extends TaskRun {
       return new Start(task().recordedWatermark(), task().emittedWatermark(), List.of());
     }
     long watermark = Objects.requireNonNullElse(restored, production.watermark());
+    if (recorded != null && !production.carried().isEmpty()) {
+      watermark = Math.min(watermark, production.watermark());
+    }
     return new Start(watermark, production.emittedWatermark(), List.of());
   }
 
@@ -144,7 +157,7 @@ final class KeyedRun extends TaskRun {
   void begin(EpochRun run, LogHeader production) throws IOException {
     boolean first = scheduler == null;
     if (first) {
-      open(production);
+      open(production, run.capture());
     }
     if (sharedDraws != null) {
       player().watchDraws(sharedDraws::noteDraw);
@@ -179,7 +192,7 @@ final class KeyedRun extends TaskRun {
             .of(recorded.operator());
   }
 
-  private void open(LogHeader production) {
+  private void open(LogHeader production, Capture first) {
     from.tables().forEach(player()::load);
     begun = departures().clock;
     clockTimers = task().hasClockTimers() ? from.clockTimerIndex(scratch::state) : null;
@@ -189,8 +202,15 @@ final class KeyedRun extends TaskRun {
         ran != null
             && recorded != null
             && TimeUse.of(ran, wiring.was, recorded.operator()).needsStamps();
-    scheduler =
-        new Scheduler(wiring, self, production, task().recordedWatermark(), waited, this::receive);
+    long watermark = task().recordedWatermark();
+    if (recorded != null && !production.carried().isEmpty()) {
+      toRestore.addAll(first.start(recorded).heldRecords());
+      restoring = true;
+      watermark =
+          Objects.requireNonNullElse(
+              restored, TaskStart.watermark(recorded.operator(), first.starting()));
+    }
+    scheduler = new Scheduler(wiring, self, production, watermark, waited, this::receive);
     if (setting.isOtherCode()) {
       if (SharedDraws.arePossible(player(), production)) {
         sharedDraws = new SharedDraws();
@@ -219,14 +239,19 @@ final class KeyedRun extends TaskRun {
   @Override
   void step(Step step, long clock, Frame next) throws IOException {
     nextEvent = step.firstEvent();
-    if (!isMove(step)) {
-      moveOn();
+    if (restoring) {
+      ring(clock);
+    } else {
+      if (!isMove(step)) {
+        moveOn();
+      }
+      catchUp(clock);
     }
-    catchUp(clock);
     Departures out = departures();
     out.clock = clock;
     begin(step, true);
     switch (step.cause()) {
+      case LogEntry.Input batch when restoring -> takeRestored(step, batch);
       case LogEntry.Input batch -> take(step, batch);
       case LogEntry.Timers _ -> {
         if (mayFire()) {
@@ -310,6 +335,22 @@ final class KeyedRun extends TaskRun {
         var _ = receive();
       }
     }
+  }
+
+  /** Each restored record is a step of its own, and all input waits behind them. */
+  private void takeRestored(Step step, LogEntry.Input batch) throws IOException {
+    scheduler().takeRestored(step, batch);
+    restoring = !toRestore.isEmpty();
+    HeldRecord record = step.events() == 0 ? null : toRestore.remove();
+    if (driver == null) {
+      feed(batch);
+      return;
+    } else if (record != null) {
+      driver.restore(record);
+    } else {
+      driver.restoreWatermark(restoring ? batch.watermark() : scheduler().inbox.watermark());
+    }
+    var _ = receive();
   }
 
   private LogEntry.Input inPlaceOf(Step step, LogEntry.Input batch) throws IOException {
@@ -598,8 +639,12 @@ final class KeyedRun extends TaskRun {
     if (changed || (driver != null && !scheduler().standsAsRecorded())) {
       settle();
     }
-    moveOn();
-    catchUp(Long.MAX_VALUE);
+    if (recorded != null && run.capture().closing(recorded).holdsRecords()) {
+      scheduler().hold();
+    } else {
+      moveOn();
+      catchUp(Long.MAX_VALUE);
+    }
     task().checkSettled();
     run.noteEnd(
         self,
@@ -618,9 +663,32 @@ final class KeyedRun extends TaskRun {
         && (own.events() != trailer.events() || own.stateDigest() != trailer.stateDigest());
   }
 
+  /** Whether the records that production's task held at the end are those that this one would. */
+  boolean holdsAsRecorded(Capture last) throws IOException {
+    if (recorded == null || !last.closing(recorded).holdsRecords()) {
+      return true;
+    }
+    Map<Integer, ByteWriter> held = new HashMap<>();
+    int restoredOnes = toRestore.size();
+    var log = new LogReader(new StoredLog(last.store(), last.log(recorded)));
+    for (LogEntry entry; (entry = log.next()) != null; ) {
+      // Each has one record, and those that were restored come first.
+      if (entry instanceof LogEntry.Held it && restoredOnes-- <= 0) {
+        held.computeIfAbsent(it.channel(), _ -> new ByteWriter()).write(it.records().toArray());
+      }
+    }
+    return task().recordedWatermark() <= scheduler().recordedWatermark()
+        && scheduler().holdsOnly(it -> held.containsKey(it) ? Bytes.of(held.get(it)) : Bytes.EMPTY);
+  }
+
+  /** It has production's held records, so the task must hold {@link #holdsAsRecorded those}. */
   @Override
-  CompletableFuture<TaskSnapshot> snapshot(Capture last) {
-    long watermark = task().recordedWatermark();
+  CompletableFuture<TaskSnapshot> snapshot(Capture last) throws IOException {
+    TaskSnapshot production = recorded == null ? null : last.closing(recorded);
+    List<Run> held =
+        production == null ? List.of() : production.runs().stream().filter(Run::held).toList();
+    long watermark =
+        held.isEmpty() ? task().recordedWatermark() : requireNonNull(production).watermark();
     LogHeader header = player().opening.header();
     var clock = new RunningClock(header.stoppedMillis());
     CompletableFuture<List<Run>> runs = state().snapshot(epoch());
@@ -631,7 +699,7 @@ final class KeyedRun extends TaskRun {
                 self.index(),
                 watermark,
                 List.of(),
-                it,
+                Stream.concat(it.stream(), held.stream()).toList(),
                 List.of(),
                 0,
                 0,

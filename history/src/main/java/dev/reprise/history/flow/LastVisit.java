@@ -36,7 +36,9 @@ final class LastVisit {
   LogEntry.@Nullable DueKeys unvisited(LogEntry.DueKeys due) {
     Set<Bytes> visited = new HashSet<>();
     for (var all = new Records().reset(keys.array(), 0, keys.size()); all.next(); ) {
-      visited.add(Event.key(all));
+      if (Event.value(all).length() == 0) { // Otherwise its visit stopped short.
+        visited.add(Event.key(all));
+      }
     }
     var rest = new ByteWriter();
     Bytes asked = due.keys();

@@ -8,6 +8,7 @@ import dev.reprise.history.flow.Passage.Signal;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -136,7 +137,12 @@ final class Passages {
   private long count;
   private long idleSignals;
 
-  /** A signal of the epoch before, which comes ahead of all the others. */
+  /** What a barrier passed, which comes first, and the signals among it. */
+  private final Queue<Passage> held = new ArrayDeque<>(0);
+
+  private final Queue<Signal> heldSignals = new ArrayDeque<>(0);
+
+  /** A signal of the epoch before, which comes ahead of this epoch's own. */
   private @Nullable Signal carried;
 
   void add(Passage passage, Traffic.Holder holder) throws IOException {
@@ -159,6 +165,17 @@ final class Passages {
     carried = left;
   }
 
+  /** Takes over what the consumer left of the epoch before, as its barrier passed. */
+  void carryOnHeld(List<Passage> left) {
+    for (Passage passage : left) {
+      held.add(passage);
+      if (passage instanceof Signal it) {
+        heldSignals.add(it);
+        idleSignals += it.idle() ? 1 : 0;
+      }
+    }
+  }
+
   /** Whether the sender has yet to fall idle in this epoch. */
   boolean hasIdleSignal() {
     return idleSignals > 0;
@@ -166,19 +183,26 @@ final class Passages {
 
   /** Whether the next passage is the last that was sent in this epoch. */
   boolean isAtLast() {
-    return carried == null && count == 1;
+    return carried == null && held.size() + count == 1;
   }
 
   @Nullable Passage peek() {
-    return carried != null ? carried : all.peek();
+    return !held.isEmpty() ? held.peek() : carried != null ? carried : all.peek();
   }
 
   @Nullable Signal nextSignal() {
-    return carried != null ? carried : (Signal) signals.peek();
+    return !heldSignals.isEmpty()
+        ? heldSignals.peek()
+        : carried != null ? carried : (Signal) signals.peek();
   }
 
   void remove() {
-    if (carried != null) {
+    if (!held.isEmpty()) {
+      if (held.remove() instanceof Signal) {
+        idleSignals -= heldSignals.remove().idle() ? 1 : 0;
+      }
+      return;
+    } else if (carried != null) {
       carried = null;
       return;
     }

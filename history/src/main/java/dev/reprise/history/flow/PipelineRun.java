@@ -25,6 +25,7 @@ import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.replay.verify.EarlierCopies;
+import dev.reprise.runtime.exchange.Holding;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.ReadAhead;
@@ -241,6 +242,7 @@ public final class PipelineRun implements Closeable {
             && (before == null
                 ? capture.epoch().number() > 1
                 : before.attempt() == capture.epoch().attempt());
+    checkStart(capture, resumes);
     recordedStandings = resumes && before != null ? standingsBefore(archive, before) : Map.of();
     standings = completedFuture(recordedStandings);
     if (own == null) {
@@ -447,8 +449,46 @@ public final class PipelineRun implements Closeable {
     }
   }
 
+  /**
+   * Refuses to go on from the last epoch that was run, unless the records that production held at
+   * its end are those that this code would hold.
+   */
+  public void checkHeld() throws IOException, CannotVerify {
+    for (TaskRun task : tasks.values()) {
+      Capture capture = requireNonNull(last);
+      Plan.Operator operator = task.self.operator();
+      if (task instanceof KeyedRun keyed
+          && capture.endsHolding(operator)
+          && !(takesHeld(capture, operator) && keyed.holdsAsRecorded(capture))) {
+        throw new CannotVerify(
+            "the pipeline stopped or restarted after epoch %s, while %s held records behind its timers, and this code would have sent it others. Start after those timers have fired, or read the input again with `reprise fork --from-epoch`"
+                .formatted(capture.epoch().number(), operator.name()));
+      }
+    }
+  }
+
+  /** Whether an upgrade to this code could take over the records that an operator holds. */
+  private boolean takesHeld(Capture capture, Plan.Operator operator) {
+    Plan.Operator recorded = requireNonNull(wiring).recorded(operator);
+    return recorded == null
+        || Holding.fits(
+            recorded, requireNonNull(wiring).is, capture.version().submission().inputs());
+  }
+
+  /** Within an attempt, no log says what the senders of held records had said before them. */
+  private void checkStart(Capture capture, boolean resumes) throws CannotVerify {
+    for (Plan.Operator operator : requireNonNull(wiring).is.operators()) {
+      if (capture.beginsHolding(operator) && (resumes || !takesHeld(capture, operator))) {
+        throw new CannotVerify(
+            "epoch %s begins with records that %s held behind its timers, so this run can't start there. Start before those timers or after them"
+                .formatted(capture.epoch().number(), operator.name()));
+      }
+    }
+  }
+
   /** The state after the last epoch that was run. */
   public Snapshots snapshots() throws IOException, CannotVerify {
+    checkHeld();
     List<CompletableFuture<TaskSnapshot>> taking = new ArrayList<>();
     for (TaskRun task : tasks.values()) {
       taking.add(task.snapshot(requireNonNull(last)));

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,30 @@ final class Scheduler {
       Plan.Channel from = senders.get(channel.number);
       channel.beginEpoch(traffic.channel(from.producer(), from.route()));
     }
+  }
+
+  /** Whether what is left to arrive is just what production held, by its channels' numbers. */
+  boolean holdsOnly(IntFunction<Bytes> production) {
+    return hasRecordedChannels
+        && running.stream().allMatch(it -> it.recorded || it.holdsOnly(Bytes.EMPTY))
+        && byRecordedChannel.entrySet().stream()
+            .allMatch(it ->
+                notRun.contains(it.getValue())
+                    || it.getValue().holdsOnly(production.apply(it.getKey())));
+  }
+
+  /** Notes one of production's batches that came from its snapshot, and not on a channel. */
+  void takeRestored(Step step, LogEntry.Input batch) {
+    feed.clear();
+    was = Math.max(was, batch.watermark());
+    if (step.events() > 0) {
+      feed.replacing(batch.records(), step.events(), step.firstEvent());
+    }
+  }
+
+  /** Leaves all that has yet to arrive to the next epoch. */
+  void hold() {
+    running.forEach(ChannelCursor::hold);
   }
 
   /**

@@ -3,6 +3,8 @@ package dev.reprise.incident.audit;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.capture.log.StoredLog;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.upgrade.StartingState;
@@ -19,6 +21,7 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.SentRecords;
 import dev.reprise.replay.stored.StepReader;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.replay.verify.EarlierCopies;
@@ -109,7 +112,26 @@ record EpochAudit(Archive archive, Capture capture, Jars jars, Scratch scratch, 
     return pass == null ? new Pass(null, Map.of(), List.of()) : pass.join();
   }
 
+  /** Where a barrier has passed records, a task's steps are not what it was sent. */
   private Pass pass(Plan.Task task) {
+    Pass pass = passOverSteps(task);
+    if (!capture.beginsHolding(task.operator()) && !capture.endsHolding(task.operator())) {
+      return pass;
+    }
+    try {
+      List<HashStream64> channels = hashes(capture.plan().channels(task).size());
+      var sent = new SentRecords(new LogReader(new StoredLog(capture.store(), capture.log(task))));
+      for (SentRecords.Piece piece; (piece = sent.next()) != null; ) {
+        add(piece.records(), channels.get(piece.channel()));
+      }
+      return new Pass(
+          pass.verdict, pass.sent, channels.stream().map(HashStream64::getAsLong).toList());
+    } catch (IOException | RuntimeException e) {
+      return new Pass(null, Map.of(), List.of());
+    }
+  }
+
+  private Pass passOverSteps(Plan.Task task) {
     try {
       if (capture.epoch().operators().contains(task.operator().name())) {
         Pass replayed = replay(task);

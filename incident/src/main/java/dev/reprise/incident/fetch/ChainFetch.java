@@ -41,6 +41,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the events that led to one event, through every operator back to the sources.
@@ -93,6 +94,7 @@ final class ChainFetch {
   private final Scratch scratch;
   private final Map<String, NavigableMap<Integer, Wanted>> wanted = new HashMap<>();
   private final Set<String> limits = new LinkedHashSet<>();
+  private final Map<List<Object>, SliceReader> holdersReaders = new HashMap<>();
   private final EventId start;
   private final Capture first;
   private final Plan plan;
@@ -160,6 +162,14 @@ final class ChainFetch {
       taken = all.all().stream().map(Bundle::contents).toList();
     }
     long from = taken.stream().mapToLong(Contents::firstEpoch).min().orElseThrow();
+    for (Contents part : taken) {
+      Plan.Operator operator = plan.operator(part.operator());
+      if (window.epochs(operator.name()).tailSet(from).stream()
+          .map(window::capture)
+          .anyMatch(it -> it.beginsHolding(operator) || it.endsHolding(operator))) {
+        limits.add(Contents.Chain.heldRecords(operator.name()));
+      }
+    }
     List<byte[]> code = window.jars(Math.min(from, start.epoch()));
     return ChainParts.chain(
         parts, focus, List.copyOf(limits), omitted(taken, ends, from), code, file);
@@ -273,10 +283,15 @@ final class ChainFetch {
       Plan.Task consumer = route.consumer();
       if (consumer != null && window.has(start.epoch(), route.target())) {
         if (consequences++ < MOST_CONSEQUENCES) {
-          want(
-              consumer,
-              new SliceReader(first, consumer).ofArrival(route.channel(), placed.places().get(i)),
-              true);
+          var next =
+              new SliceReader(first, consumer).ofSent(route.channel(), placed.places().get(i));
+          if (next == null) {
+            limits.add(
+                "%s handled one of the event's records in a later epoch, which is not followed."
+                    .formatted(route.target()));
+          } else {
+            want(consumer, next, true);
+          }
         } else {
           limits.add(
               "Only " + MOST_CONSEQUENCES + " of the records that the event led to are followed.");
@@ -385,7 +400,7 @@ final class ChainFetch {
   }
 
   /** Chooses which of a part's records to follow upstream. */
-  private void follow(String operator, Set<Seen> direct, List<Seen> records) {
+  private void follow(String operator, Set<Seen> direct, List<Seen> records) throws IOException {
     Map<List<Number>, List<Plan.Channel>> known = new HashMap<>();
     Function<Seen, List<Plan.Channel>> channels =
         it ->
@@ -398,15 +413,19 @@ final class ChainFetch {
                         .channels(window.task(it.epoch, operator, it.task)));
     for (Seen event : direct) {
       if (event.kind == Event.Kind.RECORD) {
-        follow(channels.apply(event), event, true);
+        follow(operator, channels.apply(event), event, true);
       } else {
-        records.reversed().stream()
-            .filter(it ->
-                it.key.equals(event.key)
-                    && (it.epoch < event.epoch
-                        || (it.epoch == event.epoch && it.number < event.number)))
-            .limit(RECORDS_BEHIND_A_TIMER)
-            .forEach(it -> follow(channels.apply(it), it, true));
+        List<Seen> behind =
+            records.reversed().stream()
+                .filter(it ->
+                    it.key.equals(event.key)
+                        && (it.epoch < event.epoch
+                            || (it.epoch == event.epoch && it.number < event.number)))
+                .limit(RECORDS_BEHIND_A_TIMER)
+                .toList();
+        for (Seen record : behind) {
+          follow(operator, channels.apply(record), record, true);
+        }
       }
     }
     if (selection.width() != Selection.Chain.Width.CHEAP) {
@@ -420,7 +439,7 @@ final class ChainFetch {
       if ((window.isCheap(record.epoch) && followed < MOST_FOLLOWED)
           || (fromSource && followed < RECORDS_FROM_A_SOURCE)) {
         followed++;
-        follow(channels.apply(record), record, false);
+        follow(operator, channels.apply(record), record, false);
       } else if (!direct.contains(record)) {
         limits.add(
             "Where logs are large, not all of %s's records are followed to the events that sent them. To follow one, trace its id."
@@ -429,22 +448,60 @@ final class ChainFetch {
     }
   }
 
-  private void follow(List<Plan.Channel> channels, Seen record, boolean direct) {
+  private void follow(String operator, List<Plan.Channel> channels, Seen record, boolean direct)
+      throws IOException {
     if (record.channel < 0 || record.channel >= channels.size()) {
       throw new Malformed(
           "a log has a record from channel " + record.channel + ", which its task lacks");
     }
     Plan.Channel channel = channels.get(record.channel);
-    if (window.has(record.epoch, channel.producer().operator().name())) {
+    Sending sent = sendingOf(operator, record);
+    if (sent == null) {
+      limits.add(
+          "%s held records over a restart or from before the chain, so who sent those is unknown."
+              .formatted(operator));
+    } else if (window.has(sent.epoch, channel.producer().operator().name())) {
       wanted(channel.producer().operator().name(), channel.producer().index())
           .outputs
-          .computeIfAbsent(record.epoch, _ -> new HashMap<>())
+          .computeIfAbsent(sent.epoch, _ -> new HashMap<>())
           .computeIfAbsent(channel.route(), _ -> new HashMap<>())
-          .merge(record.arrival, direct, Boolean::logicalOr);
+          .merge(sent.place, direct, Boolean::logicalOr);
     } else {
       limits.add(
           "In epochs where the chain lacks %s, what made it send its records is unknown."
               .formatted(channel.producer().operator().name()));
     }
+  }
+
+  /** The epoch in which a record was sent, and its place among those on its channel then. */
+  private record Sending(long epoch, long place) {}
+
+  /** The records that a log carries are the last of the log before it, within one attempt. */
+  private @Nullable Sending sendingOf(String operator, Seen record) throws IOException {
+    long arrival = record.arrival;
+    for (long epoch = record.epoch; ; epoch--) {
+      Capture capture = window.capture(epoch);
+      long carried =
+          capture.beginsHolding(capture.plan().operator(operator))
+              ? reader(epoch, operator, record.task).carried(record.channel)
+              : 0;
+      if (arrival >= carried) {
+        return new Sending(epoch, arrival - carried);
+      } else if (!window.has(epoch - 1, operator)
+          || window.capture(epoch - 1).epoch().attempt() != capture.epoch().attempt()) {
+        return null;
+      }
+      arrival += reader(epoch - 1, operator, record.task).received(record.channel) - carried;
+    }
+  }
+
+  private SliceReader reader(long epoch, String operator, int task) throws IOException {
+    List<Object> id = List.of(epoch, operator, task);
+    SliceReader reader = holdersReaders.get(id);
+    if (reader == null) {
+      reader = new SliceReader(window.capture(epoch), window.task(epoch, operator, task));
+      holdersReaders.put(id, reader);
+    }
+    return reader;
   }
 }

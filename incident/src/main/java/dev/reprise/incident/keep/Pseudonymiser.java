@@ -386,7 +386,7 @@ public record Pseudonymiser(
         record.time(),
         hasValue
             ? rewrite(Event.value(record), task.schema(reader.inputSchema()), pseudonyms::replace)
-            : new byte[0]);
+            : Event.value(record).toArray()); // Where a visit stopped, if it did.
   }
 
   private static byte[] rewrite(Bytes value, Schema schema, UnaryOperator<JsonNode> replace) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.engine.task.HeldRecord;
 import dev.reprise.engine.upgrade.Lifetimes;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.incident.fetch.TypedKey;
@@ -12,6 +13,7 @@ import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.state.Cell;
+import dev.reprise.state.Runs;
 import dev.reprise.state.SnapshotReader;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keys' states at the end of one epoch, read from its snapshots. It needs no capture or code. */
@@ -150,18 +153,25 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
     return new Describer(plan, plan.tasks(operator.name()).getFirst());
   }
 
+  /** A snapshot has the watermark from after the records that its task holds. */
+  private long lowestWatermark(Plan.Operator operator) {
+    List<TaskSnapshot> own =
+        snapshots.stream().filter(it -> it.operator().equals(operator.name())).toList();
+    var held = Runs.ofHeldRecords(own, 0, plan.keyGroups() - 1);
+    return LongStream.concat(
+            own.stream().mapToLong(TaskSnapshot::watermark),
+            HeldRecord.read(archive.store(), plan.keyGroups(), held).stream()
+                .mapToLong(HeldRecord::watermark))
+        .min()
+        .orElse(Long.MIN_VALUE);
+  }
+
   /** Shows cells as the code would find them, and none for one that has wholly expired. */
   private Function<Cell, Optional<Row>> rows(Plan.Operator operator) {
     Describer task = describer(operator);
     Plan.Operator window = plan.spreadBy(operator);
     Describer keys = window == null ? task : describer(window);
-    long watermark =
-        snapshots.stream()
-            .filter(it -> it.operator().equals(operator.name()))
-            .mapToLong(TaskSnapshot::watermark)
-            .min()
-            .orElse(Long.MIN_VALUE);
-    UnaryOperator<Cell> unexpired = Lifetimes.unexpired(operator, watermark);
+    UnaryOperator<Cell> unexpired = Lifetimes.unexpired(operator, lowestWatermark(operator));
     return stored -> {
       Cell cell = unexpired.apply(stored);
       JsonNode plain = task.plain(task.readable(cell));

@@ -178,7 +178,8 @@ final class Tracer {
   }
 
   private static boolean sent(HandledEvent sender, HandledEvent receiver) {
-    return sender.log().epoch() == receiver.log().epoch()
+    long epochs = receiver.log().epoch() - sender.log().epoch();
+    return (epochs == 0 || (epochs > 0 && !receiver.log().carried().isEmpty()))
         && sender.event().outputs().stream()
             .anyMatch(it ->
                 it.records().equals(receiver.event().input())

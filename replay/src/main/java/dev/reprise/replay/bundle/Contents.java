@@ -77,6 +77,12 @@ public record Contents(
           .formatted(operator);
     }
 
+    /** The limit of a chain in which a barrier passed records. Replay looks for its words. */
+    public static String heldRecords(String operator) {
+      return "%s held records over an epoch's end, so the chain can't judge a fix that sends it other records. `reprise try` can."
+          .formatted(operator);
+    }
+
     /** The limit of a chain that could not take all dropped lines. Replay looks for its words. */
     public static String lacksDroppedLines(String source, String operator) {
       return "The chain lacks some of the lines of %s that sent %s nothing, so it can't judge code that may let them through. Fetch it with --wide, or judge that code with try."

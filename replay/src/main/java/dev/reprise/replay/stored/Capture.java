@@ -127,6 +127,16 @@ public record Capture(
         .orElseThrow(() -> lacks("snapshot", task));
   }
 
+  /** Whether any task of an operator began the epoch with records that an earlier one was sent. */
+  public boolean beginsHolding(Plan.Operator operator) {
+    return of(starting, operator).stream().anyMatch(TaskSnapshot::holdsRecords);
+  }
+
+  /** Whether any left records to a later epoch. */
+  public boolean endsHolding(Plan.Operator operator) {
+    return of(closing, operator).stream().anyMatch(TaskSnapshot::holdsRecords);
+  }
+
   /** What a task wrote to a sink, in order. */
   public List<StagedPart> staged(Plan.Task task, int route) throws Damaged {
     return closing(task).staged().stream().filter(part -> part.route() == route).toList();

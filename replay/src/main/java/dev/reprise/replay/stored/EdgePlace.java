@@ -36,6 +36,9 @@ sealed interface EdgePlace {
       case LogEntry.Input input
           when this instanceof ConsumerLog log && input.channel() == log.channel ->
           input.records();
+      case LogEntry.Held held
+          when this instanceof ConsumerLog log && held.channel() == log.channel ->
+          held.records();
       default -> Bytes.EMPTY;
     };
   }

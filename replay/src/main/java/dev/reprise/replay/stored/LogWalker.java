@@ -59,7 +59,8 @@ final class LogWalker {
           return step(cause);
         }
         case LogEntry.Trailer last -> trailer = last;
-        case LogEntry.Aligned _, LogEntry.Output _, LogEntry.Anchors _ -> between.accept(entry);
+        case LogEntry.Aligned _, LogEntry.Output _, LogEntry.Held _, LogEntry.Anchors _ ->
+            between.accept(entry);
         case LogEntry.Header _, LogEntry.Result _ -> throw new Malformed("a log is out of order");
       }
     }

@@ -149,11 +149,28 @@ public final class SliceReader {
     return one(segmentOfOutput(route, line), it -> it.gave(route, place -> place == line));
   }
 
-  /** The one event that was a record at a place on a channel. */
-  public Segment ofArrival(int channel, long place) throws IOException {
-    return one(
-        log.segmentOf(place, mark -> mark.received().get(channel)),
-        it -> it.channel == channel && it.arrival == place);
+  /** The one event that was the record sent at a place on a channel. Null if that was held. */
+  public @Nullable Segment ofSent(int channel, long place) throws IOException {
+    long arrival = carried(channel) + place;
+    int segment = log.segmentOf(arrival, mark -> mark.received().get(channel));
+    Predicate<Placed> wanted = it -> it.channel == channel && it.arrival == arrival;
+    return capture.endsHolding(task.operator()) && pick(segment, wanted).events().isEmpty()
+        ? null
+        : one(segment, wanted);
+  }
+
+  /** How many of a channel's first records were sent in earlier epochs. */
+  public long carried(int channel) throws IOException {
+    return carried(opening(), channel);
+  }
+
+  private static long carried(Frame.Opening opening, int channel) {
+    return opening.header().carried().getOrDefault(channel, 0L);
+  }
+
+  /** How many records the log has of a channel, with those that it carried and held. */
+  public long received(int channel) {
+    return log.mark(log.segments()).received().get(channel);
   }
 
   public int segmentOfEvent(long number) {
@@ -284,7 +301,11 @@ public final class SliceReader {
             .computeIfAbsent(
                 consumer.id(), _ -> BackgroundRead.of(() -> new IndexedLog(capture, consumer)))
             .get();
-    int segment = other.segmentOf(place, mark -> mark.received().get(edge.channel()));
+    long carried =
+        capture.beginsHolding(consumer.operator())
+            ? carried(StepReader.opening(other.header(), capture, consumer), edge.channel())
+            : 0;
+    int segment = other.segmentOf(carried + place, mark -> mark.received().get(edge.channel()));
     var joined = new ByteWriter();
     LogReader entries = other.entries(segment);
     for (LogEntry entry; (entry = entries.next()) != null; ) {
@@ -292,8 +313,8 @@ public final class SliceReader {
     }
     return new Outputs(
         new ItemCursor(Bytes.of(joined), false),
-        other.mark(segment).received().get(edge.channel()),
-        other.mark(segment + 1).received().get(edge.channel()));
+        other.mark(segment).received().get(edge.channel()) - carried,
+        other.mark(segment + 1).received().get(edge.channel()) - carried);
   }
 
   private static void append(Bytes records, ByteWriter to) {

@@ -56,16 +56,17 @@ public final class StoredTape implements Tape {
             int ahead = Math.max(2, READS_AHEAD / all.size());
             var log =
                 new LogReader(new StoredLog(capture.store(), capture.log(place.consumer()), ahead));
-            routes.put(route, new RouteReader(() -> nextIn(log, place), false));
+            var sent = new SentRecords(log);
+            routes.put(route, new RouteReader(() -> nextOn(place.channel(), sent), false));
           }
         }
       }
     }
   }
 
-  private static @Nullable Bytes nextIn(LogReader log, EdgePlace place) throws IOException {
-    LogEntry entry = log.next();
-    return entry == null ? null : place.recordsIn(entry);
+  private static @Nullable Bytes nextOn(int channel, SentRecords sent) throws IOException {
+    SentRecords.Piece piece = sent.next();
+    return piece == null ? null : piece.channel() == channel ? piece.records() : Bytes.EMPTY;
   }
 
   /** Outputs follow their causes, so a second reader of the log runs ahead to them. */

@@ -14,6 +14,7 @@ import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -124,10 +125,16 @@ final class Splice {
   /** By attempt, each operator's tasks and edges, from which channels are numbered. */
   private final Map<Long, List<List<Object>>> wirings = new HashMap<>();
 
+  private final ChainParts chain;
+
+  /** The parts that are sent other records than in production. */
+  private final BitSet edited = new BitSet();
+
   final Strays strays;
   final Retiming retiming;
 
   Splice(ChainParts chain) throws IOException {
+    this.chain = chain;
     this.parts = chain.all();
     this.strays = new Strays(chain);
     this.retiming = new Retiming(chain);
@@ -307,6 +314,9 @@ final class Splice {
 
   private void add(Lane lane, Edit edit) {
     int part = lane.part;
+    if (!Objects.equals(edit.was, edit.is)) {
+      edited.set(part);
+    }
     if (edit.epoch >= parts.get(part).contents().firstEpoch()) {
       edits
           .computeIfAbsent(part, _ -> new TreeMap<>())
@@ -325,6 +335,10 @@ final class Splice {
     if (!own.equals(wirings.computeIfAbsent(opening.header().attempt(), _ -> own))) {
       throw new CannotVerify(
           "the chain's parts disagree on how the pipeline's tasks are connected");
+    }
+    String operator = opening.header().operator();
+    if (edited.get(part) && chain.hasHeldRecords(operator)) {
+      throw new CannotVerify(Contents.Chain.heldRecords(operator));
     }
     List<Plan.Route> routes = opening.plan().routes(opening.task());
     List<Edit> due = takeDue(part, opening);

@@ -49,6 +49,12 @@ public final class Inbox {
     Arrival(int channel, Batch batch, long nanos, long epoch, Carriage carriage) {
       this(channel, batch, nanos, epoch, carriage, Bytes.EMPTY);
     }
+
+    Arrival withoutBarrier() {
+      return batch.barrier() == null
+          ? this
+          : new Arrival(channel, Batch.saying(batch.watermark()), nanos, epoch, carriage, earlier);
+    }
   }
 
   /** The watermark of the empty batch which says that a channel has woken behind its barrier. */

@@ -1,19 +1,27 @@
 package dev.reprise.runtime.exchange;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.capture.log.LogEntry;
-import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.SharedKeys;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.engine.task.ClockTimerIndex;
+import dev.reprise.engine.task.HeldRecord;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Pacer;
 import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.TimeUse;
+import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * gives, and calls {@link #poll} once the last batch {@link #hasMore has no more}.
  */
 public final class KeyedDriver {
+  /** A barrier waits behind more than this. One key's records must fit into a value of state. */
+  private static final long MOST_HELD_BYTES = KeyedState.MAX_VALUE_BYTES / 2;
+
   private final Dataflow dataflow;
   private final Plan plan;
   private final Plan.Task self;
@@ -33,10 +44,17 @@ public final class KeyedDriver {
   private final boolean goesFirst;
   private final boolean forwardedTo;
   private final boolean sortsByTime;
+  private final boolean canHold;
+  private final Queue<PolledBatch> ahead = new ArrayDeque<>();
+  private long aheadBytes;
+
+  /** The batch that the pacer was last given. */
+  private @Nullable PolledBatch current;
+
   private KeyedTask task;
   private @Nullable ClockTimerIndex clockTimers;
 
-  /** Whether the task stamps its results. */
+  /** Whether the task stamps its results, as of the last batch polled. */
   private boolean stamping;
 
   /** Whether a table was behind before the last batch, which may hold the rows that it lacked. */
@@ -73,6 +91,12 @@ public final class KeyedDriver {
     this.goesFirst = IdleTargets.mustGoFirst(dataflow, operator);
     this.forwardedTo = TimeUse.isForwardedTo(dataflow, plan, operator);
     this.sortsByTime = TimeUse.sortsByTime(dataflow, operator);
+    this.canHold =
+        use.hasTimers()
+            && !forwardedTo
+            && clockTimers == null
+            && !Scripted.class.isAssignableFrom(dataflow.definedBy())
+            && !SharedKeys.of(dataflow, plan, _ -> true).operators().contains(operator.name());
     this.stamping = operator.parallelism() == 1;
     this.task = task;
     this.clockTimers = clockTimers;
@@ -126,12 +150,18 @@ public final class KeyedDriver {
   /** Takes the next batch, which {@link #next} then gives out, or returns null if there is none. */
   public Inbox.@Nullable Arrival poll() {
     awaitedTables = inbox.awaitsTables();
+    PolledBatch early = ahead.poll();
+    if (early != null) {
+      aheadBytes -= early.storedBytes();
+      take(early);
+      return early.arrival();
+    }
     Inbox.Arrival arrival = inbox.poll();
     if (arrival == null && idle() && target > (goesFirst ? task.watermark() : owedAfter())) {
       arrival = inbox.moveOn(target);
     }
     if (arrival != null) {
-      take(arrival.channel(), arrival.batch(), arrival.earlier());
+      take(polled(arrival));
     }
     return arrival;
   }
@@ -140,27 +170,109 @@ public final class KeyedDriver {
   public Inbox.@Nullable Arrival pollGrace() {
     Inbox.Arrival arrival = inbox.afterGrace();
     if (arrival != null) {
-      take(arrival.channel(), arrival.batch(), arrival.earlier());
+      take(polled(arrival));
     }
     return arrival;
   }
 
-  private void take(int channel, Batch batch, Bytes earlier) {
-    Stamps stamps = Stamps.NONE;
+  /**
+   * Takes a batch from behind records that wait, so that a barrier can pass them. {@link #poll}
+   * gives it later, without its barrier. Null if there is none, or if too much is held already.
+   */
+  public Inbox.@Nullable Arrival pollAhead() {
+    boolean full = aheadBytes + Objects.requireNonNull(current).storedBytes() > MOST_HELD_BYTES;
+    Inbox.Arrival arrival = full ? null : inbox.poll();
+    if (arrival != null) {
+      enqueue(polled(arrival.withoutBarrier()));
+    }
+    return arrival;
+  }
+
+  private void enqueue(PolledBatch batch) {
+    ahead.add(batch);
+    aheadBytes += batch.storedBytes();
+  }
+
+  /** Whether batches that were polled ahead, or restored, have yet to be taken. */
+  public boolean hasPolledAhead() {
+    return !ahead.isEmpty();
+  }
+
+  /**
+   * Whether the operator's records can wait for timers, and can be stored by their keys alone. A
+   * script's operators must be settled at each barrier. Where several tasks write one key, a later
+   * epoch's row wins, whichever was read first.
+   */
+  public boolean canHold() {
+    return canHold;
+  }
+
+  /** All the records that have been polled and not given out. */
+  public Holding holding() {
+    List<HeldRecord> records = new ArrayList<>();
+    List<Integer> channels = new ArrayList<>();
+    List<PolledBatch> batches = new ArrayList<>(ahead);
+    int first = 0;
+    if (pacer.hasMore()) {
+      batches.addFirst(Objects.requireNonNull(current));
+      first = pacer.given();
+    }
+    long watermark = task.watermark();
+    for (PolledBatch batch : batches) {
+      List<HeldRecord> own = batch.records(first, records.size(), watermark);
+      records.addAll(own);
+      channels.addAll(Collections.nCopies(own.size(), batch.input().channel()));
+      watermark = Math.max(watermark, batch.lastWatermark());
+      first = 0;
+    }
+    return new Holding(records, channels);
+  }
+
+  /**
+   * Has restored records come before all input. The task must start at no higher a watermark than
+   * the first one's, and reaches the inbox's after the last.
+   */
+  public void restore(List<HeldRecord> records) {
+    records.forEach(this::restore);
+    if (!records.isEmpty()) {
+      restoreWatermark(inbox.watermark());
+    }
+  }
+
+  /** One step of that, for a trial, which takes each where production's log has it. */
+  public void restore(HeldRecord record) {
+    stamping = self.operator().parallelism() == 1 && (record.ordered() || sortsByTime);
+    enqueue(PolledBatch.of(record, stamping));
+  }
+
+  /** The other kind of step. */
+  public void restoreWatermark(long watermark) {
+    enqueue(PolledBatch.of(Batch.saying(watermark), false, stamping));
+  }
+
+  private PolledBatch polled(Inbox.Arrival arrival) {
+    int channel = arrival.channel();
+    Batch batch = arrival.batch();
+    boolean ordered = false;
     if (batch.length() > 0 && !task.tables().isFedBy(channel)) {
-      boolean ordered = !batch.stamps().isEmpty() && inbox.isAlone(channel);
-      stamps = ordered ? batch.stamps() : Stamps.NONE;
+      ordered = !batch.stamps().isEmpty() && inbox.isAlone(channel);
       // A keyed task's stamp speaks for its whole operator, so no other task may have records.
       stamping =
           self.operator().parallelism() == 1
               ? ordered || sortsByTime
               : ordered && forwardedTo && inbox.wasAloneAllEpoch(channel);
-      task.stampResults(stamping);
     }
-    pacer.take(
-        new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records(), earlier),
-        stamps,
-        task);
+    var input =
+        new LogEntry.Input(
+            channel, batch.watermark(), inbox.watermark(), batch.records(), arrival.earlier());
+    return new PolledBatch(
+        arrival, input, ordered ? batch.stamps() : Stamps.NONE, ordered, stamping);
+  }
+
+  private void take(PolledBatch batch) {
+    current = batch;
+    task.stampResults(batch.stamping());
+    pacer.take(batch.input(), batch.stamps(), task);
   }
 
   /** Whether some of the last batch has yet to be given out. */
@@ -181,6 +293,11 @@ public final class KeyedDriver {
    */
   public LogEntry.@Nullable Cause next(boolean hurried) {
     return waitsForTimers(hurried) ? null : pacer.next(task, mustFire());
+  }
+
+  /** Says that the visit which {@link #next} last gave has stopped short. */
+  public void visitAgain() {
+    pacer.visitAgain();
   }
 
   /** Must follow every cause that the task handles, whoever chose it. */
@@ -209,7 +326,7 @@ public final class KeyedDriver {
 
   /** Whether all its input is idle, and it has nothing left to do. */
   public boolean idle() {
-    return inbox.idle() && !pacer.hasMore() && !task.timersDue();
+    return inbox.idle() && !pacer.hasMore() && ahead.isEmpty() && !task.timersDue();
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.engine.upgrade.Lifetimes;
 import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.runtime.exchange.Holding;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
@@ -144,6 +145,12 @@ public final class UpgradeCheck {
       }
       if (after != null && beginsSpreadingNewInput(name, was, plan)) {
         return "%s can't begin spreading in the upgrade that gives it another input, since late records of its hot keys could be lost. Add the input first, and spreading in a later upgrade"
+            .formatted(name);
+      }
+      if (after != null
+          && snapshots.stream().anyMatch(it -> it.operator().equals(name) && it.holdsRecords())
+          && !Holding.fits(before, plan, reads)) {
+        return "%s holds records that wait for its timers, so its input's type and any state that expires can't change now, nor can the pipeline gain a table, an order of inputs or another kind of input. Let it run until those timers have fired, and try again"
             .formatted(name);
       }
       try {

@@ -12,6 +12,7 @@ import dev.reprise.store.StoredObject;
  * @param writtenMillis when its content was settled, which decides when it is next compacted
  * @param alarms whether it is of the index of clock timers, and not of the keys' state. The name is
  *     that of the stored field.
+ * @param held whether it is of records that the task has yet to handle, and not of state
  */
 public record Run(
     StoredObject object,
@@ -21,7 +22,8 @@ public record Run(
     long lastHash,
     long wakesFrom,
     long writtenMillis,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean alarms) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean alarms,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean held) {
 
   /** A run of the keys' own state. */
   public Run(
@@ -32,7 +34,16 @@ public record Run(
       long lastHash,
       long wakesFrom,
       long writtenMillis) {
-    this(object, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, false);
+    this(
+        object,
+        firstKeyGroup,
+        lastKeyGroup,
+        firstHash,
+        lastHash,
+        wakesFrom,
+        writtenMillis,
+        false,
+        false);
   }
 
   /** A run of which nothing more is known. */
@@ -43,12 +54,41 @@ public record Run(
   /** This run, in a copy of its object. */
   public Run in(StoredObject copy) {
     return new Run(
-        copy, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, alarms);
+        copy,
+        firstKeyGroup,
+        lastKeyGroup,
+        firstHash,
+        lastHash,
+        wakesFrom,
+        writtenMillis,
+        alarms,
+        held);
   }
 
   public Run ofClockTimers() {
     return new Run(
-        object, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, true);
+        object,
+        firstKeyGroup,
+        lastKeyGroup,
+        firstHash,
+        lastHash,
+        wakesFrom,
+        writtenMillis,
+        true,
+        false);
+  }
+
+  public Run ofHeldRecords() {
+    return new Run(
+        object,
+        firstKeyGroup,
+        lastKeyGroup,
+        firstHash,
+        lastHash,
+        wakesFrom,
+        writtenMillis,
+        false,
+        true);
   }
 
   /** The part of this run that lies in the given key groups, which must overlap its own. */
@@ -61,7 +101,8 @@ public record Run(
         lastHash,
         wakesFrom,
         writtenMillis,
-        alarms);
+        alarms,
+        held);
   }
 
   /** This run, given that no key wakes before {@code time}. */
@@ -74,6 +115,7 @@ public record Run(
         lastHash,
         Math.max(time, wakesFrom),
         writtenMillis,
-        alarms);
+        alarms,
+        held);
   }
 }

@@ -96,6 +96,11 @@ public record TaskSnapshot(
     return ledger == null ? forgotten() : ledger.runs().stream().map(Run::object).toList();
   }
 
+  /** Whether the barrier passed records that were waiting for its timers. */
+  public boolean holdsRecords() {
+    return runs.stream().anyMatch(Run::held);
+  }
+
   /** About the followed files that wait for an answer. */
   public List<LedgerSnapshot.Question> questions() {
     return ledger == null ? List.of() : ledger.questions();

@@ -1,0 +1,44 @@
+package dev.reprise.runtime.exchange;
+
+import dev.reprise.connect.Connectors;
+import dev.reprise.connect.InputOrder;
+import dev.reprise.engine.task.HeldRecord;
+import dev.reprise.engine.upgrade.Lifetimes;
+import dev.reprise.store.manifest.Plan;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The records that a task has been sent and has yet to handle, as a barrier passes them.
+ *
+ * @param channels the one that each record came on
+ */
+public record Holding(List<HeldRecord> records, List<Integer> channels) {
+  public static final Holding NONE = new Holding(List.of(), List.of());
+
+  /**
+   * Whether another version of a pipeline can take over the records that an operator holds. A
+   * change to state that expires goes by the watermark after them, and so must wait.
+   */
+  public static boolean fits(Plan.Operator holder, Plan plan, Map<String, String> inputs) {
+    Plan.Operator heir = plan.operator(holder.name());
+    boolean expires = Math.min(Lifetimes.of(holder), Lifetimes.of(heir)) != Long.MAX_VALUE;
+    return holder.inputSchema().equals(heir.inputSchema())
+        && (!expires || Objects.equals(holder.stateSchema(), heir.stateSchema()))
+        && suits(plan, inputs);
+  }
+
+  /**
+   * Whether no promise of a pipeline needs a barrier to have all earlier records before it. An
+   * input's turn and a loaded table do, and so may any connector's transactions but Kafka's.
+   *
+   * @param inputs their URLs
+   */
+  public static boolean suits(Plan plan, Map<String, String> inputs) {
+    return plan.operators().stream().noneMatch(it -> it.kind() == Plan.Kind.BROADCAST)
+        && InputOrder.awaitedAmong(inputs).isEmpty()
+        && inputs.values().stream()
+            .allMatch(url -> Connectors.isFolder(url) || url.startsWith("kafka:"));
+  }
+}
