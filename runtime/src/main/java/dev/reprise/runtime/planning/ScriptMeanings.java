@@ -40,6 +40,14 @@ record ScriptMeanings(
     return refusal;
   }
 
+  /** The same words may mean another thing in another plan version. */
+  private static String described(Scripted.Part part, Scripted script, Scripted other) {
+    return part.description()
+        + (script.planVersion() == other.planVersion()
+            ? ""
+            : ", in plan version " + script.planVersion());
+  }
+
   private @Nullable String misfit(Plan before, Plan after) {
     Map<String, Scripted.Basis> earlier = was.bases();
     Map<String, Scripted.Basis> later = is.bases();
@@ -64,7 +72,7 @@ record ScriptMeanings(
                 + "  now: %3$s\n"
                 + "To start it afresh, rename it with SELECT /*+ NAME('other') */ and add"
                 + " --drop %1$s. To keep its state all the same, add --keep-state %1$s")
-            .formatted(part.name(), old.description(), part.description());
+            .formatted(part.name(), described(old, was, is), described(part, is, was));
       } else if (old == null && updater != null && is.correctRetractions().contains(part.name())) {
         return ("%1$s (%2$s) is new, and lacks the rows that %3$s has already given. If %3$s never"
                 + " repeats a change and always has the whole old row, and no query uses a change's"

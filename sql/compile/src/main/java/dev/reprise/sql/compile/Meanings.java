@@ -8,6 +8,7 @@ import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepText;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -79,14 +80,26 @@ final class Meanings {
   }
 
   /**
-   * A later input's columns are marked, since both sides of a join may be one table. An open window
-   * can carry on whether or not its times were cut.
+   * A later input's columns are marked, since both sides of a join may be one table. The time that
+   * only chooses a row's window does so alike whether or not it was cut.
    */
   List<String> inputColumns(PlanStep step) {
-    boolean window = step instanceof PlanStep.Window || step instanceof PlanStep.WindowAggregate;
+    List<String> inputs = new ArrayList<>(received(step));
+    int time =
+        switch (step) {
+          case PlanStep.Window it -> it.time();
+          case PlanStep.WindowAggregate it -> it.time();
+          default -> -1;
+        };
+    if (time >= 0) {
+      inputs.set(time, uncut.getOrDefault(inputs.get(time), inputs.get(time)));
+    }
+    return inputs;
+  }
+
+  private List<String> received(PlanStep step) {
     return Rex.range(0, step.inputs().size()).stream()
         .flatMap(i -> columns(step.inputs().get(i)).stream().map(it -> it + "'".repeat(i)))
-        .map(it -> window ? uncut.getOrDefault(it, it) : it)
         .toList();
   }
 
@@ -95,7 +108,7 @@ final class Meanings {
     List<String> known = columns.get(step);
     if (known == null) {
       List<Field> fields = step.fields();
-      List<String> inputs = inputColumns(step);
+      List<String> inputs = received(step);
       known =
           IntStream.range(0, fields.size())
               .mapToObj(i -> column(step, i, fields.get(i), inputs))

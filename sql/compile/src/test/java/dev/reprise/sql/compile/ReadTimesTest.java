@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every format gives a time with just its column's digits. -Dreprise.seeds=N tries more. */
 @Tag("slow")
@@ -109,6 +110,32 @@ class ReadTimesTest {
     try (var test = TestPipeline.of(SqlScript.of(table + "ts", 1)).sendLines("t", line).run()) {
       assertThatThrownBy(() -> test.upgrade(SqlScript.of(moved + table + "ts")))
           .hasMessageContaining("another meaning");
+    }
+  }
+
+  /** Each would give an open window's group twice, or count its time twice. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COUNT(*) FROM # GROUP BY window_start, window_end, due",
+        "COUNT(*) FROM # GROUP BY window_start, window_end, ts",
+        "COUNT(DISTINCT due) FROM # GROUP BY window_start, window_end",
+        "a.due FROM (SELECT * FROM #) a JOIN (SELECT * FROM #) b ON a.window_start = b.window_start"
+            + " AND a.window_end = b.window_end AND a.due = b.due"
+      })
+  void norDoesAWindowThatHoldsTimes(String query) {
+    String script =
+        """
+        CREATE TABLE t (ts TIMESTAMP(3), due TIMESTAMP(3), WATERMARK FOR ts AS ts)
+          WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+        SELECT
+        """
+            + query.replace("#", "TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' HOUR))");
+    try (var test = TestPipeline.of(SqlScript.of(script, 1))) {
+      test.sendLines("t", "2027-01-01 00:00:00.1234,2027-01-02 00:00:00.1234").run();
+      assertThatThrownBy(
+              () -> test.upgrade(SqlScript.of("SET 'reprise.plan-version' = '2';" + script)))
+          .hasMessageContainingAll("another meaning", "plan version 1", "plan version 2");
     }
   }
 
