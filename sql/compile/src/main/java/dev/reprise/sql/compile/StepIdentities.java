@@ -4,6 +4,7 @@ import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.functions.TotalOrder;
 import dev.reprise.sql.plan.functions.UserAggregate;
 import dev.reprise.sql.plan.functions.UserFunction;
+import dev.reprise.sql.plan.steps.FilteredArguments;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepText;
@@ -86,6 +87,11 @@ final class StepIdentities {
         .flatMap(Rex::parts)
         .map(part ->
             switch (part) {
+              case RexCall it when it.getOperator() == FilteredArguments.IF_COUNTED ->
+                  it.getOperands().stream()
+                      .map(each -> Rex.text(each, i -> "$" + i))
+                      .toList()
+                      .toString();
               case RexCall it -> ofFunction(it.getOperator());
               case RexLiteral it -> String.valueOf(SqlTypeUtil.isApproximateNumeric(it.getType()));
               default -> "";

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -215,6 +216,34 @@ class OverflowsTest {
                 .formatted(in("csv")));
     assertThat(run(script, "1,90\n2,-90\n3,90\n2,-85.5")).containsExactly("94.5");
     assertThat(run(script, "1,90\n2,-90\n3,90\n2,-80")).containsExactly(STOPS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SUM(v * v) FILTER (WHERE v < 100) FROM t | 25
+          MAX(CAST(n AS TINYINT)) FILTER (WHERE n < 100), AVG(CAST(v AS DECIMAL(2, 1))) FILTER (WHERE v < 4) FROM t | 4, 3.000000
+          COUNT(DISTINCT n * n) FILTER (WHERE n < 4), COUNT(DISTINCT n * n) FILTER (WHERE n < 100) FROM t | 1, 2
+          SUM(12 / (n - 3)) FILTER (WHERE n <> 3) FROM t | 12
+          SUM(v * v) FILTER (WHERE v < 100) FROM t GROUP BY TUMBLE(ts, INTERVAL '1' HOUR) | 25
+          SUM(v * v) FILTER (WHERE v < 100) FROM (SELECT ts, MAX(v) AS v FROM t GROUP BY ts) | 16
+          SUM(v * v) FILTER (WHERE v < 100), MAX(v * v) FROM t | stops
+          * FROM (SELECT SUM(v / 2) FILTER (WHERE v < 4) FROM t), (SELECT MAX(v / 2) FILTER (WHERE v < 4), SUM(v / 2) FROM t) | 1, 1, 50003
+          """)
+  void aRowThatAFilterLeavesOutStopsNothing(String query, String result) {
+    SqlScript script =
+        SqlScript.of(
+            "CREATE TABLE t (v INT, n INT NOT NULL, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) %s; SELECT %s"
+                .formatted(in("csv"), query));
+    assertThat(
+            run(
+                script,
+                "3,3,2027-01-01 00:00:00\n"
+                    + "4,4,2027-01-01 00:00:00\n"
+                    + "100000,100000,2027-01-01 00:00:01"))
+        .containsExactly(result);
   }
 
   @Test

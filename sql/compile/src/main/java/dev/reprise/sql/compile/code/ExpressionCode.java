@@ -4,6 +4,7 @@ import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.TotalOrder;
 import dev.reprise.sql.plan.functions.UserFunction;
+import dev.reprise.sql.plan.steps.FilteredArguments;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.ImplicitCasts;
@@ -118,6 +119,9 @@ public final class ExpressionCode {
     }
     List<RexNode> operands = call.getOperands();
     RelDataType type = call.getType();
+    if (call.getOperator() == FilteredArguments.IF_COUNTED) {
+      return ifAny(operands.subList(1, operands.size()), value(operands.getFirst()));
+    }
     return switch (call.getKind()) {
       case AND, OR ->
           JavaValue.nullable(
@@ -139,6 +143,20 @@ public final class ExpressionCode {
               type);
       default -> eager(call, values(operands), type);
     };
+  }
+
+  /** A number that is computed only under a condition. It is no more nullable for that. */
+  private JavaValue ifAny(List<RexNode> conditions, JavaValue number) {
+    return new JavaValue(
+        "(%s ? %s : (%s) %s)"
+            .formatted(
+                balanced(conditions.stream().map(this::isTrue).toList(), "(%s || %s)"),
+                number.isNullable() ? source.boxed(number) : number,
+                source.type(number.type()),
+                number.isNullable()
+                    ? "null"
+                    : SqlTypeUtil.isDecimal(number.type()) ? "BigDecimal.ZERO" : "0"),
+        number.type());
   }
 
   /** What FROM_BASE64 gives need not be text, if it is cast to bytes. */

@@ -171,7 +171,11 @@ public final class Pruner {
         Pruned in = exactly(it.input(), it.keys(), usedBy(it.calls()));
         yield new Pruned(
             new PlanStep.Aggregate(
-                origin, in.namedFor(it.keys(), it.calls()), in.at(it.keys()), in.calls(it.calls())),
+                origin,
+                FilteredArguments.guarded(
+                    in.namedFor(it.keys(), it.calls()), in.calls(it.calls()), in.at(it.keys())),
+                in.at(it.keys()),
+                in.calls(it.calls())),
             Rex.range(0, width));
       }
       case PlanStep.WindowAggregate it -> {
@@ -179,7 +183,8 @@ public final class Pruner {
         yield new Pruned(
             new PlanStep.WindowAggregate(
                 origin,
-                in.namedFor(it.keys(), it.calls()),
+                FilteredArguments.guarded(
+                    in.namedFor(it.keys(), it.calls()), in.calls(it.calls()), in.at(it.keys())),
                 it.window(),
                 in.at(it.time()),
                 in.at(it.keys()),
