@@ -108,6 +108,28 @@ class OtherUrlsTest {
     }
   }
 
+  /** With the parameter {@code bytes}, it asks its files for that column as bytes. */
+  public static final class AsBytes extends Bank implements Scripted {
+    private String column;
+
+    @Override
+    public void define(Pipeline pipeline) {
+      column = pipeline.parameter("bytes", "id");
+      var payments = pipeline.read("in", Bank.Payment.class).untimed();
+      List.of("large", "posted", "running", "turnover").forEach(payments::writeTo);
+    }
+
+    @Override
+    public List<Part> parts() {
+      return List.of();
+    }
+
+    @Override
+    public Map<String, List<String>> byteColumns() {
+      return Map.of("in", List.of(column));
+    }
+  }
+
   @TempDir Path dir;
 
   private Recording record() throws Exception {
@@ -191,6 +213,18 @@ class OtherUrlsTest {
       assertThat(attempt(run, new Answers(), GivenUrls.NONE)).startsWith("identical");
       assertThat(attempt(run, new Answers().set(live), GivenUrls.NONE))
           .contains("changes 1 published line", "- 7", "+ 14");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id, identical", "account, cannot verify"})
+  void whatMayHaveBeenRecordedAsTextIsNotTakenForBytes(String column, String verdict)
+      throws Exception {
+    try (var run = pay(new Recording(dir, 1, AsBytes.class))) {
+      Path bundle = run.fetch(new Selection.Task("in", 1, 1, 0));
+      assertThat(
+              Replay.run(bundle, null, new Answers().set(Map.of("bytes", column)), null).toString())
+          .startsWith(verdict);
     }
   }
 

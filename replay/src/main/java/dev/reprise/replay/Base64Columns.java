@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Finds the columns that a file may have had as bytes. Those are recorded as Base64 unless
- * production asked for them as text, and a capture does not have the file's types.
+ * Finds the columns that may have been recorded in another form than the code asks for. Bytes are
+ * recorded as Base64 and text as it is, unless production asked for the other, and a capture does
+ * not have the file's types.
  */
 final class Base64Columns {
   private record ColumnOfFile(String input, int partition, String path) {}
@@ -21,10 +22,19 @@ final class Base64Columns {
   /** Whether every value so far is the Base64 of some text. */
   private final Map<ColumnOfFile, Boolean> doubts = new LinkedHashMap<>();
 
-  void note(String input, List<String> paths, LogEntry.Lines read) {
+  /** The paths are those that the code asks for as text or as bytes, and production did not. */
+  void note(String input, List<String> asText, List<String> asBytes, LogEntry.Lines read)
+      throws CannotVerify {
     for (String line : new String(read.lines().toArray(), UTF_8).lines().toList()) {
       JsonNode row = MessageTrees.decoded(line);
-      for (String path : paths) {
+      for (String path : asBytes) {
+        if (texts(row, path + ".").anyMatch(it -> !it.isEmpty())) {
+          throw new CannotVerify(
+              "this script asks for the column %s of %s as bytes, which production did not, and what it recorded may be text. Deploy it, and judge it on later captures"
+                  .formatted(path, input));
+        }
+      }
+      for (String path : asText) {
         var column = new ColumnOfFile(input, read.partition(), path);
         texts(row, path + ".")
             .filter(it -> !it.isEmpty())

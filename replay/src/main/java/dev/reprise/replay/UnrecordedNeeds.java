@@ -63,6 +63,7 @@ public final class UnrecordedNeeds {
     String header = null;
     List<String> columns = new ArrayList<>();
     List<String> newTexts = new ArrayList<>();
+    List<String> newBytes = new ArrayList<>();
     boolean partitions = false;
     for (Frame frame; (frame = tape.next()) != null; ) {
       if (frame instanceof Frame.Opening opening && opening.header().attempt() != attempt) {
@@ -87,12 +88,13 @@ public final class UnrecordedNeeds {
         columns = new ArrayList<>(is.neededColumns(input));
         columns.removeAll(was.neededColumns(input));
         newTexts = is.textColumnsBeyond(was, input);
-        refuseTextAsBytes(input, was, is);
+        newBytes = new ArrayList<>(is.byteColumns(input));
+        newBytes.removeAll(was.byteColumns(input));
         partitions = is.needsPartitions(input) && !was.needsPartitions(input);
-      } else if (!newTexts.isEmpty()
+      } else if (!(newTexts.isEmpty() && newBytes.isEmpty())
           && frame instanceof Step step
           && step.cause() instanceof LogEntry.Lines read) {
-        texts.note(requireNonNull(input), newTexts, read);
+        texts.note(requireNonNull(input), newTexts, newBytes, read);
       } else if (partitions
           && frame instanceof Step step
           && step.cause() instanceof LogEntry.Lines read
@@ -111,17 +113,6 @@ public final class UnrecordedNeeds {
         throw new CannotVerify(
             "this script uses metadata of %s that production did not use, and so did not record. Deploy it, and judge it on later captures"
                 .formatted(input));
-      }
-    }
-  }
-
-  private static void refuseTextAsBytes(String input, Dataflow was, Dataflow is)
-      throws CannotVerify {
-    for (String path : is.byteColumns(input)) {
-      if (was.textColumns(input).contains(path)) {
-        throw new CannotVerify(
-            "this script asks for the column %s of %s as bytes, and production recorded it as text. Deploy it, and judge it on later captures"
-                .formatted(path, input));
       }
     }
   }
