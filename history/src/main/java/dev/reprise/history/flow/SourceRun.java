@@ -321,7 +321,7 @@ final class SourceRun extends TaskRun {
             null,
             was.ledger(),
             was.coordinator(),
-            null,
+            was.shortRows(),
             null));
   }
 

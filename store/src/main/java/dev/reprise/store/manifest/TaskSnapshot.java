@@ -223,7 +223,7 @@ public record TaskSnapshot(
         null,
         ledger == null ? null : ledger.in(copy),
         coordinator,
-        null,
+        shortRows,
         runningMillis);
   }
 
