@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import static dev.reprise.fixtures.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -109,6 +110,51 @@ class SqlIT {
 
     assertThat(ran.out()).isEqualTo("[5]\n");
     assertThat(ran.err()).contains("2 CSV rows lacked cells", "the first is b.csv line 2 of t");
+  }
+
+  @Test
+  void aTitleThatWasARowIsJudgedWithItsHeaderAndShortRowsOutliveARepair() throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("t"));
+    Files.writeString(folder.resolve("a.csv"), "Sales\nname,v\nleeds,1\nyork\n");
+    String script =
+        """
+        SET 'reprise.plan-version' = '%d';
+        CREATE TABLE t (name STRING, v INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv',
+          'csv.ignore-parse-errors' = 'true', 'source.monitor-interval' = '1s');
+        CREATE TABLE o (s STRING) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'json');
+        INSERT INTO o SELECT name FROM t
+        """;
+    Files.writeString(dir.resolve("p.sql"), script.formatted(1));
+    Files.writeString(dir.resolve("fix.sql"), script.formatted(2));
+    shell.ok("cluster", "up", "--dir", "cluster", "--nodes", "1");
+    shell.ok("submit", "p.sql", "--name", "p", "--parallelism", "1", "--epoch", "1s");
+    eventually(
+        "the rows are captured", () -> shell.run("find", "p", "--match", "york").code() == 0);
+
+    for (String row : List.of("Sales", "name", "leeds")) {
+      String id =
+          shell.ok("find", "p", "--match", row, "--json").json().getFirst().get("id").asText();
+      shell.ok("fetch", "p", "--chain", id, "-o", row + ".bundle");
+      shell
+          .run("replay", row + ".bundle", "--code", "fix.sql")
+          .exitedWith(row.equals("leeds") ? 0 : 3);
+    }
+
+    assertThat(
+            shell
+                .run(
+                    "repair",
+                    "p",
+                    "--code",
+                    "fix.sql",
+                    "--from-epoch",
+                    "1",
+                    "--apply",
+                    "-o",
+                    "mended")
+                .out())
+        .contains("2 removed");
+    assertThat(shell.ok("status", "p").out()).contains("lacked cells");
   }
 
   @Test

@@ -45,6 +45,11 @@ public interface Framing {
    */
   int cut(Bytes bytes, long offset, boolean last, int limit, ByteWriter lines) throws IOException;
 
+  /** Whether it depends on the lines around an excerpt if its own are records. */
+  default boolean needsNeighbours(Bytes excerpt, long firstLine) {
+    return false;
+  }
+
   /**
    * The lines of the last {@link #cut} that lost a carriage return, as a {@code BitSet}'s bytes.
    * They are counted from 1, after {@link #BYTE_ORDER_MARK_BIT}.

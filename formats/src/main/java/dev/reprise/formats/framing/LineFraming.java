@@ -82,7 +82,9 @@ final class LineFraming implements Framing {
     int from = bytes.from();
     droppedReturns.clear();
     OptionalHeader.Found top =
-        offset == 0 ? findOptionalHeader(bytes, last) : OptionalHeader.Found.NONE;
+        offset == 0 && optionalHeader != null
+            ? optionalHeader.in(firstLines(bytes, last))
+            : OptionalHeader.Found.NONE;
     for (int count = -top.lines(), line = 1; count < limit && from < bytes.to(); count++, line++) {
       int end = endOfRow(array, from, bytes.to(), last);
       if (end == INCOMPLETE) {
@@ -124,11 +126,17 @@ final class LineFraming implements Framing {
     return from - bytes.from();
   }
 
-  /** It goes by the lines that the file has so far, so that no row waits for more. */
-  private OptionalHeader.Found findOptionalHeader(Bytes start, boolean last) {
-    if (optionalHeader == null) {
-      return OptionalHeader.Found.NONE;
+  @Override
+  public boolean needsNeighbours(Bytes excerpt, long firstLine) {
+    if (optionalHeader == null || firstLine > OptionalHeader.MOST_LINES) {
+      return false;
     }
+    List<String> lines = firstLines(excerpt, true);
+    return optionalHeader.in(lines).lines() > 0 ? firstLine > 1 : optionalHeader.mayBeATitle(lines);
+  }
+
+  /** A header is sought in the lines that the file has so far, so that no row waits for more. */
+  private List<String> firstLines(Bytes start, boolean last) {
     byte[] array = start.array();
     List<String> top = new ArrayList<>();
     int from = afterByteOrderMark(array, start.from(), start.to());
@@ -140,7 +148,7 @@ final class LineFraming implements Framing {
       top.add(new String(array, from, withoutReturn(array, from, end) - from, UTF_8));
       from = end + 1;
     }
-    return optionalHeader.in(top);
+    return top;
   }
 
   /** Only a file starts with a byte order mark. In a message, that character is safe. */

@@ -36,12 +36,19 @@ record OptionalHeader(char separator, List<String> columns) {
           cells.stream().filter(it -> !it.isEmpty()).map(FieldSpelling::plain).toList();
       if (isHeader(names, wanted)) {
         return above.stream().allMatch(it -> isTitle(it, names.size()))
-            ? new Found(above.size() + 1, isInPlace(cells, names.size()) ? null : misplaced())
+            ? new Found(above.size() + 1, isInPlace(cells) ? null : misplaced())
             : Found.NONE;
       }
       above.add(cells);
     }
     return Found.NONE;
+  }
+
+  /** Whether these lines would be a title, if a header came after them. */
+  boolean mayBeATitle(List<String> lines) {
+    var rows = new CsvRows(separator);
+    return !lines.stream().allMatch(String::isBlank)
+        && lines.stream().allMatch(it -> isTitle(cells(rows, it), columns.size()));
   }
 
   private static boolean isHeader(List<String> names, List<String> wanted) {
@@ -50,12 +57,15 @@ record OptionalHeader(char separator, List<String> columns) {
             && (wanted.containsAll(names) || names.containsAll(wanted)));
   }
 
-  /** An old file may lack the last columns, and any line may end with the separator. */
-  private boolean isInPlace(List<String> cells, int names) {
-    return names <= columns.size()
-        && IntStream.range(0, names)
-            .allMatch(
-                i -> FieldSpelling.plain(cells.get(i)).equals(FieldSpelling.plain(columns.get(i))));
+  /**
+   * A header may leave columns unnamed, as pandas does its index, and an old file the last ones.
+   */
+  private boolean isInPlace(List<String> cells) {
+    return IntStream.range(0, cells.size())
+        .filter(i -> !cells.get(i).isEmpty())
+        .allMatch(i ->
+            i < columns.size()
+                && FieldSpelling.plain(cells.get(i)).equals(FieldSpelling.plain(columns.get(i))));
   }
 
   private String misplaced() {

@@ -32,6 +32,9 @@ public final class Reframing {
   private final FileText uncut = new FileText();
   private long offset;
 
+  /** Whether the next lines may lack those that production read together with them. */
+  private boolean startsAnExcerpt;
+
   /**
    * Starts at the first lines of the file that there are.
    *
@@ -54,6 +57,14 @@ public final class Reframing {
                 + " the input again with `reprise fork --from-epoch`");
       }
     }
+  }
+
+  /** The same for a bundle, which may have only some of a read's lines. */
+  static Reframing ofExcerpt(Plan.Operator source, String name, LogEntry.Lines first)
+      throws CannotVerify {
+    var file = new Reframing(source, name, first);
+    file.startsAnExcerpt = true;
+    return file;
   }
 
   /**
@@ -106,6 +117,12 @@ public final class Reframing {
       }
       out.write(tooLong.array(), tooLong.from(), tooLong.length());
     }
+    if (startsAnExcerpt && framing != null && framing.needsNeighbours(uncut.bytes(), firstLine)) {
+      throw refusal(
+          "only the lines around line %d show whether it is a title or a header. Use `try`, or a whole task's bundle"
+              .formatted(firstLine));
+    }
+    startsAnExcerpt = false;
     cutRows(read.then() == LogEntry.Lines.Then.ENDED || uncut.endsInsideALine(), out);
     return new LogEntry.Lines(
         read.partition(),

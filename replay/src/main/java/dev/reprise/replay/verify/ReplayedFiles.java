@@ -65,7 +65,7 @@ final class ReplayedFiles {
     String name = read.nameIn(was);
     Reframing file = files.get(name);
     if (file == null || read.firstLine() == 1 || read.context().length() > 0) {
-      file = new Reframing(is, name, read);
+      file = Reframing.ofExcerpt(is, name, read);
       files.put(name, file);
     }
     LogEntry.Lines own = file.cut(read, was.encoding() != null);

@@ -68,6 +68,8 @@ class CsvLinesTest {
         List.of(
             "",
             "shop_id,v,w\n",
+            "Sales in March\n,v,w\n",
+            "shop_id,,w\n",
             "\uFEFF\"Shop ID\", V ,W,\r\n",
             "Sales in March\n\nshop_id,v,w\n",
             "Sales in March,,\n,,\n\"By shop,\nand day\"\nshop_id,v,w\n",
@@ -79,7 +81,7 @@ class CsvLinesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"b,a,c", "a,c", "Title\nn,a,b,c", "a,b,c,d", ",a,b,c"})
+  @ValueSource(strings = {"b,a,c", "a,c", "Title\nn,a,b,c", "a,b,c,d", ",a,b", "a,,b", ",a,b,c"})
   void aHeaderThatShowsMisplacedCellsStops(String top) {
     assertThat(rows(script("a STRING, b STRING, c INT", true), top + "\nx,y,1"))
         .singleElement()
