@@ -119,7 +119,7 @@ public final class Reframing {
     }
     if (startsAnExcerpt && framing != null && framing.needsNeighbours(uncut.bytes(), firstLine)) {
       throw refusal(
-          "only the lines around line %d show whether it is a title or a header. Use `try`, or a whole task's bundle"
+          "only the lines around line %d show whether it is a title or a header. Use `try`"
               .formatted(firstLine));
     }
     startsAnExcerpt = false;
