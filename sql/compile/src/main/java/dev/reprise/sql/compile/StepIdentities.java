@@ -87,7 +87,7 @@ final class StepIdentities {
         .flatMap(Rex::parts)
         .map(part ->
             switch (part) {
-              case RexCall it when it.getOperator() == FilteredArguments.IF_COUNTED ->
+              case RexCall it when it.getOperator().equals(FilteredArguments.IF_COUNTED) ->
                   it.getOperands().stream()
                       .map(each -> Rex.text(each, i -> "$" + i))
                       .toList()

@@ -119,7 +119,7 @@ public final class ExpressionCode {
     }
     List<RexNode> operands = call.getOperands();
     RelDataType type = call.getType();
-    if (call.getOperator() == FilteredArguments.IF_COUNTED) {
+    if (call.getOperator().equals(FilteredArguments.IF_COUNTED)) {
       return ifAny(operands.subList(1, operands.size()), value(operands.getFirst()));
     }
     return switch (call.getKind()) {

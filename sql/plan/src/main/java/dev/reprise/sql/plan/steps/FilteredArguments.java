@@ -54,7 +54,7 @@ public final class FilteredArguments {
 
   private static boolean mayOverflow(RexNode value) {
     return value instanceof RexCall call
-        && call.getOperator() != IF_COUNTED
+        && !call.getOperator().equals(IF_COUNTED)
         && Rex.column(call) < 0
         && SqlTypeUtil.isNumeric(call.getType());
   }

@@ -113,7 +113,7 @@ public final class Rex {
       case RexFieldAccess access ->
           text(access.getReferenceExpr(), column) + "." + access.getField().getName();
       case RexLiteral literal -> text(literal);
-      case RexCall call when call.getOperator() == FilteredArguments.IF_COUNTED ->
+      case RexCall call when call.getOperator().equals(FilteredArguments.IF_COUNTED) ->
           text(call.getOperands().getFirst(), column);
       case RexCall call -> {
         List<String> operands = call.getOperands().stream().map(it -> text(it, column)).toList();
