@@ -188,11 +188,12 @@ class ChangeStreamsTest {
 
   @Test
   void aCopyGoesByTheTimesOfFilesAndByTheOrderOfTheirLines() {
-    String update =
-        "{\"op\":\"u\",\"before\":{\"id\":1},\"after\":{\"id\":1,\"n\":%d},\"ts_ms\":%<d}";
     try (var test = TestPipeline.of(SqlScript.of(COPY)).partitions("t", 2)) {
       for (int n : List.of(10, 8, 9, 12, 11)) {
-        var line = Message.of(update.formatted(n).getBytes(UTF_8));
+        String update =
+            "{\"op\":\"u\",\"before\":{\"id\":1},\"after\":{\"id\":1,\"n\":%d},\"ts_ms\":%<d}"
+                .formatted(n);
+        var line = Message.of(update.getBytes(UTF_8));
         test.send("t", n == 10 ? 0 : 1, List.of(line)).run();
       }
       assertThat(test.lines("o"))

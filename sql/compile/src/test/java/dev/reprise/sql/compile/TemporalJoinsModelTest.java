@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
@@ -45,7 +46,7 @@ class TemporalJoinsModelTest {
     for (int seed = 0; seed < Integer.getInteger("changes.seeds", 10); seed++) {
       var random = new Random(seed);
       lines.clear();
-      Map<Integer, TreeMap<Long, Integer>> versions = new HashMap<>();
+      Map<Integer, NavigableMap<Long, Integer>> versions = new HashMap<>();
       lines.add(rates(0, lag, versions, random));
       lines.add(rates(1, lag, versions, random));
       lines.add(new ArrayDeque<>());
@@ -76,13 +77,13 @@ class TemporalJoinsModelTest {
 
   /** One partition's changes, whose effects it adds to each key's {@code versions}. */
   private static Queue<String> rates(
-      int partition, int lag, Map<Integer, TreeMap<Long, Integer>> versions, Random random) {
+      int partition, int lag, Map<Integer, NavigableMap<Long, Integer>> versions, Random random) {
     Queue<String> changes = new ArrayDeque<>();
     Map<Integer, Rate> rows = new HashMap<>();
     long highest = lag;
     for (int v = 0; v < 100; v++) {
       int k = 2 * random.nextInt(KEYS / 2) + partition;
-      TreeMap<Long, Integer> history = versions.computeIfAbsent(k, _ -> new TreeMap<>());
+      NavigableMap<Long, Integer> history = versions.computeIfAbsent(k, _ -> new TreeMap<>());
       Rate old = rows.remove(k);
       if (old != null && random.nextInt(3) == 0) {
         history.put(Math.max(highest, history.lastKey() + 1), DELETED);
@@ -94,7 +95,7 @@ class TemporalJoinsModelTest {
       var rate = new Rate(v, highest + random.nextInt(lag + 3) - lag);
       highest = changes.isEmpty() ? rate.ms : Math.max(highest, rate.ms);
       rows.put(k, rate);
-      history.tailMap(rate.ms).values().removeIf(it -> it == DELETED);
+      history.tailMap(rate.ms, true).values().removeIf(it -> it == DELETED);
       history.put(rate.ms, v);
       changes.add("{\"op\":\"c\",\"after\":%s}".formatted(json(k, rate)));
     }
