@@ -92,7 +92,7 @@ class UpsertsTest {
       boolean adds = live.isEmpty() || random.nextInt(10) < (i % 500 < 200 ? 7 : 2);
       Integer value = adds ? random.nextInt(30) : live.get(random.nextInt(live.size()));
       Integer shown = live.isEmpty() ? null : live.getLast();
-      var _ = adds ? live.add(value) : live.remove(value);
+      var _ = adds ? live.add(value) : live.remove(/* element */ value);
       changes.add(new Change("k", value, adds ? 1 : -1));
       if (adds || retractions || live.isEmpty()) {
         expected.add(changes.getLast());
