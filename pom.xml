@@ -265,7 +265,7 @@
               <compilerArgs>
                 <arg>-Xlint:all,-processing,-serial,-path,-options,-restricted,-try,-classfile</arg>
                 <arg>-XDignore.symbol.file</arg>
-                <arg>-Xlint:all</arg>
+                <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
