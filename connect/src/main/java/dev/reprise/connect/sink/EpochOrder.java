@@ -41,7 +41,7 @@ public final class EpochOrder {
   private final StagedPositions positions;
 
   /** For each part, and for each round, the lines that move there. */
-  private final Map<OutgoingPart, List<BitSet>> moved = new IdentityHashMap<>();
+  private final IdentityHashMap<OutgoingPart, List<BitSet>> moved = new IdentityHashMap<>();
 
   private EpochOrder(List<OutgoingPart> parts, StagedPositions positions) {
     this.parts = parts;

@@ -21,6 +21,8 @@ public final class KeyContest {
 
   public interface Taker {
     /**
+     * Takes one row that a task wrote.
+     *
      * @param writer a number for the task, from 0
      * @param turn higher for a row that the task wrote later
      * @param key a hash of 64 bits
