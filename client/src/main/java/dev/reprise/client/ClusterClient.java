@@ -4,6 +4,7 @@ import dev.reprise.api.internal.PlanRule;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.InputOrder;
+import dev.reprise.connect.InputUrl;
 import dev.reprise.connect.source.FileRange;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
@@ -655,6 +656,12 @@ public final class ClusterClient implements AutoCloseable {
       }
       for (String input : FolderUrl.followed(job.inputs())) {
         FolderUrl.checkKnownAt(overview().level(), Objects.requireNonNull(job.inputs().get(input)));
+      }
+      for (String url : job.inputs().values()) {
+        InputOrder order = InputUrl.parse(url).order();
+        if (order.awaitedByReaders() != null) {
+          order.checkKnownAt(overview().level());
+        }
       }
       Set<String> awaited = InputOrder.awaitedAmong(job.inputs());
       var here = new Connectors(job.name(), Connectors.class.getClassLoader());

@@ -18,16 +18,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param after {@code after=NAME,NAME}: until then, it holds event time back
  * @param continues {@code continues=NAME}: until then, its watermark follows that input's
- * @param holdsReaders false for {@code awaited=false}: the readers of a broadcast table that this
- *     input fills don't wait for its end
+ * @param awaitedByReaders {@code awaited=true} or {@code awaited=false}, if the URL has either
  */
-public record InputOrder(List<String> after, @Nullable String continues, boolean holdsReaders) {
+public record InputOrder(
+    List<String> after, @Nullable String continues, @Nullable Boolean awaitedByReaders) {
+  private static final int LEVEL_WITH_AWAITED = 7;
+
   static InputOrder take(Options options) {
     String after = options.take("after", "[^,]+(,[^,]+)*", "inputs' names, with commas between");
+    String awaited = options.take("awaited", "true|false", "true or false");
     return new InputOrder(
         after == null ? List.of() : List.of(after.split(",")),
         options.take("continues", "[^,]+", "one input's name"),
-        !"false".equals(options.take("awaited", "true|false", "true or false")));
+        awaited == null ? null : Boolean.valueOf(awaited));
+  }
+
+  /** Whether the readers of a broadcast table that this input fills wait for its end. */
+  public boolean holdsReaders() {
+    return awaitedByReaders == null || awaitedByReaders;
+  }
+
+  /** Refuses an option that a node of an earlier release would take for part of the address. */
+  public void checkKnownAt(int level) {
+    if (awaitedByReaders != null && level < LEVEL_WITH_AWAITED) {
+      throw new IllegalArgumentException(
+          "awaited= needs feature level %d, below which no input waits for a table. Once every node runs this release, run `reprise level --raise %1$d`"
+              .formatted(LEVEL_WITH_AWAITED));
+    }
   }
 
   public List<String> awaited() {

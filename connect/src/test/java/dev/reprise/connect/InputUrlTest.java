@@ -25,13 +25,24 @@ class InputUrlTest {
     assertThat(InputUrl.parse("k://t?idle=90s&a=b"))
         .isEqualTo(
             new InputUrl(
-                "k://t?a=b", 0, Duration.ofSeconds(90), new InputOrder(List.of(), null, true)));
+                "k://t?a=b", 0, Duration.ofSeconds(90), new InputOrder(List.of(), null, null)));
     assertThat(InputUrl.parse("in?idle=never"))
-        .isEqualTo(new InputUrl("in", 0, null, new InputOrder(List.of(), null, true)));
+        .isEqualTo(new InputUrl("in", 0, null, new InputOrder(List.of(), null, null)));
   }
 
   @Test
   void refusesABadValue() {
     assertThatThrownBy(() -> InputUrl.parse("in?rate=fast")).hasMessageContaining("rate takes");
+  }
+
+  @Test
+  void anEarlierLevelRefusesAwaited() {
+    for (String value : List.of("true", "false")) {
+      InputOrder order = InputUrl.parse("in?awaited=" + value).order();
+
+      order.checkKnownAt(7);
+      assertThatThrownBy(() -> order.checkKnownAt(6)).hasMessageContaining("level --raise 7");
+    }
+    InputUrl.parse("in?after=table").order().checkKnownAt(6);
   }
 }
