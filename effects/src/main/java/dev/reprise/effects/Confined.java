@@ -1,5 +1,6 @@
 package dev.reprise.effects;
 
+import java.io.File;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -49,7 +50,8 @@ public final class Confined {
               + "|javax/xml/((?!crypto/)[\\w/]+/)?[\\w$]+|org/(w3c/dom|xml/sax)/[\\w/$]+"
               + "|java/awt/(geom/[\\w$]+|Point|Polygon|Rectangle|Shape)|java/net/HttpCookie"
               + "|javax/(security/auth/x500/\\w+|naming/ldap/(LdapName|Rdn))"
-              + "|java/beans/(Introspector|BeanInfo|\\w+Descriptor|PropertyChange\\w+)"
+              + "|java/beans/(Introspector|BeanInfo|\\w+Descriptor|PropertyChange\\w+"
+              + "|ConstructorProperties|Transient)"
               + "|sun/misc/Unsafe|[\\w/$]+(Exception|Error))\\..*"
               + "|java/net/Inet\\d?Address\\.(ofLiteral|get(ByAddress|Address|HostAddress)"
               + "|is\\w+Address)\\(.*"
@@ -109,6 +111,12 @@ public final class Confined {
               // Opening a file is what is checked.
               + "|java\\.(io\\.(File(OutputStream|Writer)|RandomAccessFile)"
               + "|nio\\.channels\\.(File|SeekableByte)Channel)\\.(?!open)\\w+"
+              + "|java\\.nio\\.channels\\.(Readable|Writable)ByteChannel\\.\\w+"
+              + "|java\\.nio\\.file\\.(DirectoryStream|SimpleFileVisitor|PathMatcher)\\..*"
+              + "|java\\.nio\\.file\\.Files\\.(newDirectoryStream|walkFileTree|mismatch"
+              + "|probeContentType|get\\w*(Attribute|Owner|Permissions))"
+              + "|java\\.(net\\.(InetSocketAddress|Proxy|http\\.Http(Request|Headers))|sql\\.JDBCType)\\..*"
+              + "|javax\\.net\\.ssl\\.(SSL(Context|Parameters)|(Key|Trust)ManagerFactory)\\..*"
               + "|javax\\.xml\\.parsers\\.\\w+\\.parse"
               + "|java\\.lang\\.management\\..*|javax\\.management\\.(openmbean\\.)?[\\w$]+\\.[\\w<>]+");
 
@@ -126,6 +134,8 @@ public final class Confined {
 
   private static volatile @Nullable Policy ofProcess;
 
+  private static final ScopedValue<Boolean> QUIET = ScopedValue.newInstance();
+
   private Confined() {}
 
   /** Confines all code that this process loads from now on, and hears of each call it refuses. */
@@ -142,13 +152,22 @@ public final class Confined {
   }
 
   /**
+   * Runs an action that can do without the code that it loads. A refusal of that code only throws
+   * {@link Refused}, and the process does not hear of it.
+   */
+  public static <T, X extends Throwable> T quietly(ScopedValue.CallableOp<T, X> action) throws X {
+    return ScopedValue.where(QUIET, true).call(action);
+  }
+
+  /**
    * Confines a loader's code if it asks for that, or if the whole process is confined. Only a
    * loader that has asked is left to deal with its own refusals.
    *
    * @return whether the loader must check its classes' calls
    */
   public static boolean confine(Compartment code, boolean asked) {
-    code.policy = asked ? null : ofProcess;
+    Policy policy = asked ? null : ofProcess;
+    code.policy = policy != null && QUIET.isBound() ? new Policy(policy.mayRead, _ -> {}) : policy;
     code.confined = asked || code.policy != null;
     if (code.confined) {
       XmlFetches.watch();
@@ -221,7 +240,10 @@ public final class Confined {
     boolean harmless =
         (mayRead(caller) && ONLY_READS.matcher(call).matches())
             || (readsFreely(code) && STAYS_IN_PROCESS.matcher(call).matches());
-    if (!harmless) {
+    // A call that names a subclass as its owner is never checked.
+    boolean extendsFile =
+        call.equals("java.io.File.<init>") && File.class.isAssignableFrom(caller.lookupClass());
+    if (!harmless || extendsFile) {
       refuse(call, code);
     }
   }
@@ -247,6 +269,16 @@ public final class Confined {
     Compartment code = Compartment.holding(caller);
     if (readsFreely(code)) {
       code.files.add(made);
+    }
+  }
+
+  /**
+   * Takes back a shutdown hook that has just been added. A hook is there for its side effects, and
+   * one that was refused could not end a process which is waiting for it.
+   */
+  public static void dropHook(Object hook, Lookup caller) {
+    if (Compartment.holding(caller).policy != null) {
+      Runtime.getRuntime().removeShutdownHook((Thread) hook);
     }
   }
 

@@ -26,6 +26,8 @@ import java.util.List;
 
 /** Has {@link Confined} stop each call that is not known to be harmless, just before it is made. */
 final class Confinement {
+  private static final String ADDS_A_HOOK = "java.lang.Runtime.addShutdownHook";
+
   private Confinement() {}
 
   static byte[] addTo(byte[] bytes) {
@@ -37,6 +39,8 @@ final class Confinement {
       switch (element) {
         case InvokeInstruction call when !allowed(call.method()) ->
             guard(call, code, ((CodeAttribute) body).maxLocals());
+        case InvokeInstruction call when nameOf(call.method()).equals(ADDS_A_HOOK) ->
+            callChecker(code.dup_x1().with(call), "dropHook", CD_Object);
         case InvokeDynamicInstruction site -> {
           for (var argument : site.invokedynamic().bootstrap().arguments()) {
             if (argument instanceof MethodHandleEntry target && !allowed(target.reference())) {
