@@ -54,7 +54,6 @@ class SideEffectsIT {
       strings = {
         "trace writes LINE",
         "trace writes --key D1",
-        "fetch writes --chain LINE -o refused.bundle",
         "replay task.bundle",
         "replay task.bundle --code job.jar --json",
         "keep task.bundle --set sent=elsewhere --project .",
@@ -72,7 +71,18 @@ class SideEffectsIT {
     assertThat(refused.out() + refused.err())
         .contains("java.io.FileWriter.<init>", "Notifying.greet(Notifying.java:41)", "--allow-io");
     assertThat(sent).hasContent(before);
-    assertThat(dir.resolve("refused.bundle")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--chain LINE", "--output LINE", "--operator notify --epoch 1 --key D1"})
+  void aFetchGivesItsBundleWithoutTheCall(String selection) throws Exception {
+    String before = Files.readString(sent);
+
+    ok("fetch writes -o some.bundle " + selection.replace("LINE", line));
+
+    assertThat(sent).hasContent(before);
+    assertThat(ok("replay some.bundle --allow-io").out()).startsWith("identical");
+    Files.delete(dir.resolve("some.bundle"));
   }
 
   @ParameterizedTest

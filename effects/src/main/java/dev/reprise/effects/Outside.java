@@ -247,6 +247,11 @@ public abstract class Outside {
     return recordSeed != null ? recordSeed.draws() : draws().turnedTo(event());
   }
 
+  /** Whether the code has drawn a random value that production's may have, and a bundle lacks. */
+  public final boolean guessedADraw() {
+    return draws != null && draws.guessed();
+  }
+
   private RandomDraws draws() {
     if (draws == null) {
       draws = new RandomDraws(origin, randomByEvent, drawListener);

@@ -39,6 +39,7 @@ final class RandomDraws {
   private final Origin origin;
   private final boolean byEvent;
   private boolean seeded;
+  private boolean guessed;
 
   /** Without {@code byEvent}, all of an epoch's numbers start from one block. */
   RandomDraws(Origin origin, boolean byEvent, @Nullable BiConsumer<Origin, Origin.Drawn> listener) {
@@ -57,6 +58,11 @@ final class RandomDraws {
     copy.drawingEvent = drawingEvent;
     copy.draws = draws;
     return copy;
+  }
+
+  /** Whether it has given a value of its own where production may have drawn another. */
+  boolean guessed() {
+    return guessed;
   }
 
   long nextLongOfEvent() {
@@ -105,7 +111,7 @@ final class RandomDraws {
   }
 
   private boolean settles() {
-    return !kept.isEmpty() || listener != null;
+    return !kept.isEmpty() || listener != null || origin.incomplete();
   }
 
   UUID nextUuid(long event) {
@@ -128,9 +134,9 @@ final class RandomDraws {
 
   /** Production's value, where a bundle has that in place of its seed. */
   private Origin.Drawn settle(Origin.Drawn derived) {
-    Origin.Drawn drawn =
-        kept.getOrDefault(
-            new Place(derived.event(), derived.count(), derived.low() != null), derived);
+    var place = new Place(derived.event(), derived.count(), derived.low() != null);
+    Origin.Drawn drawn = kept.getOrDefault(place, derived);
+    guessed |= origin.incomplete() && !kept.containsKey(place);
     if (listener != null) {
       listener.accept(origin, drawn);
     }

@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  *     It is false in logs of release 0.2.0
  * @param drawn in a bundle of only some events, whose seed is not production's, the values that
  *     they drew there
+ * @param incomplete whether those events may have drawn other values too, which are not known
  */
 public record Origin(
     long clock,
     long seedHigh,
     long seedLow,
     boolean keyed,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Drawn> drawn) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Drawn> drawn,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean incomplete) {
   /**
    * One random value.
    *
@@ -45,7 +47,7 @@ public record Origin(
   }
 
   public Origin(long clock, long seedHigh, long seedLow, boolean keyed) {
-    this(clock, seedHigh, seedLow, keyed, List.of());
+    this(clock, seedHigh, seedLow, keyed, List.of(), false);
   }
 
   @Override
@@ -57,19 +59,32 @@ public record Origin(
    * This one with another seed, and only these of the old seed's values. The new seed is a hash of
    * the old, so it tells nothing of that, and yet is the same each time.
    */
-  public Origin reseeded(List<Drawn> kept) {
+  public Origin reseeded(List<Drawn> kept, boolean lacksSome) {
     byte[] old = ByteBuffer.allocate(2 * Long.BYTES).putLong(seedHigh).putLong(seedLow).array();
     try {
       var hash = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(old));
-      return new Origin(clock, hash.getLong(), hash.getLong(), keyed, kept);
+      return new Origin(clock, hash.getLong(), hash.getLong(), keyed, kept, lacksSome);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
   }
 
+  /** Whether both are of one log, though either may have been {@link #reseeded}. */
+  public boolean isOfTheSameLogAs(Origin other) {
+    return clock == other.clock
+        && (hasTheSeedOf(other)
+            || hasTheSeedOf(other.reseeded(List.of(), false))
+            || other.hasTheSeedOf(reseeded(List.of(), false)));
+  }
+
+  private boolean hasTheSeedOf(Origin other) {
+    return seedHigh == other.seedHigh && seedLow == other.seedLow;
+  }
+
   /** The same with only some of the values that were drawn. */
   public Origin keeping(Predicate<Drawn> wanted) {
-    return new Origin(clock, seedHigh, seedLow, keyed, drawn().stream().filter(wanted).toList());
+    return new Origin(
+        clock, seedHigh, seedLow, keyed, drawn().stream().filter(wanted).toList(), incomplete);
   }
 
   public static Origin fresh() {

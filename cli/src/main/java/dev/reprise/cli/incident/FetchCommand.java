@@ -109,6 +109,12 @@ public final class FetchCommand extends PipelineCommand {
         near.remote(store, name).fetch(selection(), file, new ProgressNotes());
     Terminal.print(fetched);
     fetched.limits().forEach(Terminal::note);
+    if (fetched.mayLackDraws()) {
+      Terminal.note(
+          "Production's code did not replay here, so the bundle may lack random values that it"
+              + " drew. If a replay needs one and the code does I/O, fetch it again with"
+              + " --allow-io.");
+    }
     return Exit.OK;
   }
 

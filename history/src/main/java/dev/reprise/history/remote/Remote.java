@@ -285,7 +285,10 @@ public record Remote(Store store, String pipeline, Node node) {
   private static void serve(Store store, String pipeline, Selection selection, Replies replies)
       throws IOException, CannotVerify {
     try (var file = Temporary.file(".bundle")) {
-      BundleFetcher.fetch(store, pipeline, selection, file.path(), replies);
+      if (BundleFetcher.fetch(store, pipeline, selection, file.path(), replies).mayLackDraws()) {
+        // The client then fetches it itself, where the code may do more.
+        throw new IOException("production's code does not replay on the node");
+      }
       replies.send(new BundleFollows());
       Files.copy(file.path(), replies.out);
     }

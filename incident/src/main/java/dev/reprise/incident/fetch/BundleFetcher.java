@@ -54,15 +54,29 @@ public final class BundleFetcher {
    * A bundle that was written.
    *
    * @param limits where a chain stops short, and why
+   * @param mayLackDraws whether production's code failed to replay, and so to tell the random
+   *     values that the events drew
    */
-  public record Fetched(String file, String scope, long events, long bytes, List<String> limits) {
+  public record Fetched(
+      String file,
+      String scope,
+      long events,
+      long bytes,
+      List<String> limits,
+      boolean mayLackDraws) {
     public static Fetched of(Path file, Contents contents) throws IOException {
+      return of(file, contents, false);
+    }
+
+    private static Fetched of(Path file, Contents contents, boolean mayLackDraws)
+        throws IOException {
       return new Fetched(
           file.toString(),
           contents.scope(),
           contents.events(),
           Files.size(file),
-          contents.chain() == null ? List.of() : contents.chain().limits());
+          contents.chain() == null ? List.of() : contents.chain().limits(),
+          mayLackDraws);
     }
 
     @Override
@@ -105,11 +119,9 @@ public final class BundleFetcher {
   public static Fetched fetch(Archive archive, Selection selection, Path file, Progress progress)
       throws CannotVerify {
     try {
-      return Fetched.of(
-          file,
-          selection instanceof Selection.Task
-              ? new BundleFetcher(archive, file, progress).fetch(selection)
-              : fetchWithoutSeeds(archive, selection, file, progress));
+      return selection instanceof Selection.Task
+          ? Fetched.of(file, new BundleFetcher(archive, file, progress).fetch(selection))
+          : fetchWithoutSeeds(archive, selection, file, progress);
     } catch (IllegalArgumentException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
@@ -117,7 +129,7 @@ public final class BundleFetcher {
     }
   }
 
-  private static Contents fetchWithoutSeeds(
+  private static Fetched fetchWithoutSeeds(
       Archive archive, Selection selection, Path file, Progress progress)
       throws IOException, CannotVerify {
     new BundleWriter(file).close(); // Refuses a bad path before the work.
@@ -125,9 +137,9 @@ public final class BundleFetcher {
       Path seeded = scratch.file(".bundle");
       Contents contents = new BundleFetcher(archive, seeded, progress).fetch(selection);
       try (Bundle bundle = Bundle.open(seeded)) {
-        Seeds.copyWithout(bundle, file, scratch);
+        boolean complete = Seeds.copyWithout(bundle, file, scratch);
+        return Fetched.of(file, contents, !complete);
       }
-      return contents;
     }
   }
 

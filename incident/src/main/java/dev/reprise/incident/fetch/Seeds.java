@@ -1,6 +1,7 @@
 package dev.reprise.incident.fetch;
 
 import dev.reprise.capture.log.Origin;
+import dev.reprise.effects.Confined;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
@@ -12,17 +13,20 @@ import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.verify.Verdict;
 import dev.reprise.replay.verify.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes production's seeds out of a bundle that has only some of a task's events, since a seed
@@ -32,20 +36,28 @@ import java.util.stream.IntStream;
 public final class Seeds {
   private final Map<Origin, Set<Origin.Drawn>> drawn = new HashMap<>();
 
-  /** Copies a bundle that has just been cut from the captures, and still has their seeds. */
-  static void copyWithout(Bundle bundle, Path file, Scratch scratch)
+  /** Whether the events may have drawn values that were not heard. */
+  private boolean incomplete;
+
+  /**
+   * Copies a bundle that has just been cut from the captures, and still has their seeds.
+   *
+   * @return whether the copy is sure to have every value that its events drew
+   */
+  static boolean copyWithout(Bundle bundle, Path file, Scratch scratch)
       throws IOException, CannotVerify {
-    try (ChainParts parts = ChainParts.of(bundle, scratch);
-        Code code = Code.of(bundle, scratch)) {
+    boolean complete = true;
+    try (ChainParts parts = ChainParts.of(bundle, scratch)) {
+      Map<Bundle, Seeds> heard = Confined.quietly(() -> hear(bundle, parts, scratch));
       List<Path> files = new ArrayList<>();
       for (Bundle part : parts.all()) {
         Path copy = scratch.file(".bundle");
-        if (part.contents().wholeTask()) {
+        Seeds seeds = heard.get(part);
+        if (seeds == null) {
           part.copyTo(copy, null);
         } else {
-          var seeds = new Seeds();
-          play(part, seeds.listeningTo(new Answers().givenTo(code)), scratch);
           seeds.reseed(part, copy);
+          complete &= !seeds.incomplete;
         }
         files.add(copy);
       }
@@ -60,14 +72,39 @@ public final class Seeds {
         }
       }
     }
+    return complete;
+  }
+
+  /** Runs each part that is not a whole task. */
+  private static Map<Bundle, Seeds> hear(Bundle bundle, ChainParts parts, Scratch scratch)
+      throws IOException {
+    Map<Bundle, Seeds> heard = new IdentityHashMap<>();
+    try (Code code = loaded(bundle, scratch)) {
+      for (Bundle part : parts.all()) {
+        if (!part.contents().wholeTask()) {
+          var seeds = new Seeds();
+          seeds.incomplete = code == null || !seeds.replays(part, code, scratch);
+          heard.put(part, seeds);
+        }
+      }
+    }
+    return heard;
+  }
+
+  private static @Nullable Code loaded(Bundle bundle, Scratch scratch) throws IOException {
+    try {
+      return Code.ifAny(bundle, scratch);
+    } catch (IllegalArgumentException _) {
+      return null; // A replay says why it can't be loaded.
+    }
   }
 
   /** It goes on after a divergence, since later events may still draw as in production. */
-  private static void play(Bundle part, Answers.Supplied code, Scratch scratch) throws IOException {
-    try (var verifier = new Verifier(part, code, scratch)) {
-      verifier.listen((_, _) -> {}).run(part, null);
-    } catch (CannotVerify _) {
-      // Every replay of this code stops at the same place, and says why.
+  private boolean replays(Bundle part, Code code, Scratch scratch) throws IOException {
+    try (var verifier = new Verifier(part, listeningTo(new Answers().givenTo(code)), scratch)) {
+      return verifier.listen((_, _) -> {}).run(part, null).verdict() == Verdict.Outcome.IDENTICAL;
+    } catch (CannotVerify | RuntimeException | Confined.Refused | LinkageError _) {
+      return false; // The events are worth reading even if their code can't run here.
     }
   }
 
@@ -103,7 +140,8 @@ public final class Seeds {
         origin.reseeded(
             drawn.getOrDefault(origin, Set.of()).stream()
                 .filter(it -> it.event() < 0 || events.contains(it.event()))
-                .toList()));
+                .toList(),
+            incomplete));
   }
 
   private Set<Long> eventsOfNextEpoch(Tape tape, Contents contents) throws IOException {

@@ -298,18 +298,29 @@ public final class Player {
     outside.enter();
     try (var _ = defaults.enter()) {
       task.apply(cause);
+      checkDraws();
       UnansweredCall caught = outside.unanswered();
       if (caught != null) {
         throw new Malformed(caught.getMessage() + ", and it must not catch the error that says so");
       }
       return null;
     } catch (EventFailed e) {
+      checkDraws();
       return e;
     } finally {
       outside.leave();
       thread.setContextClassLoader(own);
       Interrupts.strayUntil(null);
       Thread.interrupted(); // As in production, a flag that the code leaves must not fail a read.
+    }
+  }
+
+  private void checkDraws() {
+    if (outside.guessedADraw()) {
+      throw new Malformed(
+          "the code draws a random value that this bundle lacks, since production's code did not"
+              + " replay when it was fetched. Fetch it again where that code can run, with"
+              + " --allow-io if it does I/O, or fetch the whole task");
     }
   }
 
