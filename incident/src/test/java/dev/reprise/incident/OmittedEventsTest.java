@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.incident.fetch.BundleFetcher;
+import dev.reprise.incident.fetch.SeededChains;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
@@ -171,6 +172,22 @@ class OmittedEventsTest {
       assertThat(Replay.judge(chain, null, unused, null, storeOf(other)).verdict().toString())
           .startsWith("cannot verify");
     }
+  }
+
+  /** Release 0.6.0 fetched such chains, and the wide one that is fetched now has another seed. */
+  @Test
+  void aChainWithProductionsSeedIsOfTheSameRun() throws Exception {
+    String line = run.find("\"digit 0\",\"total\":2").getLast().id();
+    Path seeded = dir.resolve("seeded");
+    SeededChains.fetch(
+        run.store,
+        Recording.NAME,
+        new Selection.Chain(line, null, Selection.Chain.Width.CHEAP),
+        seeded);
+
+    var unused = new Answers().set(Map.of("second", "99"));
+    assertThat(Replay.judge(seeded, null, unused, null, storeOf(run)).verdict().toString())
+        .startsWith("identical");
   }
 
   private WideChains storeOf(Recording recording) {

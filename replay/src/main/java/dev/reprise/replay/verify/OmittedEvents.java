@@ -3,6 +3,7 @@ package dev.reprise.replay.verify;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.effects.UnansweredCall;
 import dev.reprise.engine.task.EventFailed;
@@ -155,7 +156,7 @@ final class OmittedEvents implements Closeable {
     Path file = fetch(store);
     try (Bundle bundle = Bundle.open(file);
         ChainParts wide = ChainParts.of(bundle, scratch)) {
-      if (!focusLog(wide).equals(focusLog(chain))) {
+      if (!isOneRun(focusLog(wide), focusLog(chain))) {
         throw new CannotVerify("the store has another run of " + contents.pipeline());
       }
       index();
@@ -191,22 +192,31 @@ final class OmittedEvents implements Closeable {
     return Objects.requireNonNull(contents.output());
   }
 
-  /**
-   * The jar and the seed of the log that has the fetched event, which tell one run from another.
-   */
-  private List<Object> focusLog(ChainParts parts) throws IOException {
+  /** A log's jar and seed tell one run from another. */
+  private static boolean isOneRun(@Nullable LogHeader one, @Nullable LogHeader other) {
+    if (one == null || other == null) {
+      return one == null && other == null;
+    }
+    Origin first = one.origin();
+    Origin second = other.origin();
+    return one.code().equals(other.code())
+        && (first == null ? second == null : second != null && first.isOfTheSameLogAs(second));
+  }
+
+  /** The log that has the fetched event. */
+  private @Nullable LogHeader focusLog(ChainParts parts) throws IOException {
     EventId focus = EventId.of(focus());
     for (Bundle part : parts.all()) {
       if (part.contents().operator().equals(focus.operator())) {
         for (Frame.Opening opening : openings(part)) {
           LogHeader log = opening.header();
           if (EventId.of(log, focus.number()).equals(focus)) {
-            return List.of(log.code(), Optional.ofNullable(log.origin()));
+            return log;
           }
         }
       }
     }
-    return List.of();
+    return null;
   }
 
   private static List<Frame.Opening> openings(Bundle part) throws IOException {
