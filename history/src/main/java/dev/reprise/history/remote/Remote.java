@@ -102,7 +102,8 @@ public record Remote(Store store, String pipeline, Node node) {
 
   private record Alive() implements Reply {}
 
-  private record BundleFollows() implements Reply {}
+  /** A node of release 0.6.0 leaves production's seeds in a bundle, and sends no such field. */
+  private record BundleFollows(boolean withoutSeeds) implements Reply {}
 
   private record Refused(boolean badArgument, String message) implements Reply {}
 
@@ -175,7 +176,9 @@ public record Remote(Store store, String pipeline, Node node) {
       throws IOException, CannotVerify {
     try (var replies = ask(request);
         var received = Temporary.file(".bundle")) {
-      next(replies, progress);
+      if (!((BundleFollows) next(replies, progress)).withoutSeeds) {
+        throw new IOException("that node would leave other events' random values in the bundle");
+      }
       try (OutputStream out = Files.newOutputStream(received.path())) {
         replies.transferTo(out);
       }
@@ -289,7 +292,7 @@ public record Remote(Store store, String pipeline, Node node) {
         // The client then fetches it itself, where the code may do more.
         throw new IOException("production's code does not replay on the node");
       }
-      replies.send(new BundleFollows());
+      replies.send(new BundleFollows(true));
       Files.copy(file.path(), replies.out);
     }
   }

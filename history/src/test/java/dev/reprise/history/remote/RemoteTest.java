@@ -1,5 +1,6 @@
 package dev.reprise.history.remote;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -17,7 +18,9 @@ import dev.reprise.replay.verify.Replay;
 import dev.reprise.store.MemoryStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +85,20 @@ class RemoteTest {
         .withMessageContaining("has not been committed");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> remote.fetch(new Selection.Output("nonsense"), file, Progress.NONE));
+  }
+
+  @Test
+  void aBundleIsNotTakenFromANodeThatLeavesTheSeedsIn() throws Exception {
+    var key = new Selection.Key("ledger", 1, 1, "a3");
+    byte[] follows = "{\"@type\":\"BundleFollows\"}".getBytes(UTF_8);
+    var reply = new ByteArrayOutputStream();
+    new DataOutputStream(reply).writeInt(follows.length);
+    reply.write(follows);
+    Files.copy(run.fetch(new Selection.Task("ledger", 1, 1, 0)), reply);
+    var remote =
+        new Remote(run.store, Recording.NAME, _ -> new ByteArrayInputStream(reply.toByteArray()));
+
+    assertThat(remote.fetch(key, dir.resolve("c.bundle"), Progress.NONE).scope()).contains("a3");
   }
 
   @Test
