@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +77,7 @@ public final class Seeds {
   /** Runs each part that is not a whole task. */
   private static Map<Bundle, Seeds> hear(Bundle bundle, ChainParts parts, Scratch scratch)
       throws IOException {
-    Map<Bundle, Seeds> heard = new IdentityHashMap<>();
+    Map<Bundle, Seeds> heard = new HashMap<>();
     try (Code code = loaded(bundle, scratch)) {
       for (Bundle part : parts.all()) {
         if (!part.contents().wholeTask()) {
