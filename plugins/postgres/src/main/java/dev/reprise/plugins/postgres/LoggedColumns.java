@@ -128,6 +128,20 @@ final class LoggedColumns {
                 .indexOf(column);
     boolean dropped = former < known.size() && known.get(former).isEmpty();
     takeFormer(new Namesakes(former, present < 0 ? former : present, dropped));
+    if (present < 0 && hasChangedHands(column, places, known)) {
+      // Any later column whose own name has gone may be the one that took it.
+      for (int later = Math.max(known.size(), former + 1); later < inLog.size(); later++) {
+        if (!places.contains(inLog.get(later))) {
+          doubts.add(new Namesakes(former, later, true));
+        }
+      }
+    }
+  }
+
+  /** Columns keep their order, so a change never has more after one than the table has had. */
+  private boolean hasChangedHands(String column, List<String> places, List<String> known) {
+    int former = inLog.indexOf(column);
+    return former < known.size() || inLog.size() - former > places.size() - places.indexOf(column);
   }
 
   private void takeFormer(Namesakes both) {

@@ -178,6 +178,29 @@ class TableWatchTest extends FollowedTable {
     assertThat(changes).hasSize(5);
   }
 
+  /** A dropped column hides the place of the one that has the name now. */
+  @ParameterizedTest
+  @CsvSource({"true, 5", "true, 6", "false, 5", "false, 6"})
+  void theSecondReplacementInABacklogIsComparedToo(boolean firstTookTheName, int value)
+      throws Exception {
+    followOneRow();
+    close();
+    sql(
+        "ALTER TABLE # ADD w int; UPDATE # SET v = 5, w = 5; ALTER TABLE # DROP "
+            + (firstTookTheName ? "v; ALTER TABLE # RENAME w TO v" : "w")
+            + "; ALTER TABLE # ADD x int; UPDATE # SET x = %d".formatted(value)
+            + "; ALTER TABLE # DROP v; ALTER TABLE # RENAME x TO v");
+    options.put("altered", "ignore");
+    expected = List.of("id", "v");
+    open(reader.cursor());
+    if (value == 5) {
+      catchUp();
+      assertThat(changes.getLast().at("/after/v").asInt()).isEqualTo(5);
+    } else {
+      assertThatIOException().isThrownBy(this::catchUp).withMessageContaining("'x' took the name");
+    }
+  }
+
   @Test
   void noLaterVersionInheritsAnExcuse() {
     var rules = new SlotRules();
