@@ -16,31 +16,45 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a table which of an epoch's keys are spellings of one row. It keeps no object for a key. */
+/**
+ * Asks a table which of an epoch's keys are spellings of one row. Its memory is bounded: if the
+ * keys don't fit, it goes through them again for each range of hashes.
+ */
 final class SpeltKeys {
   private static final int ROWS_A_QUESTION = 10_000;
   private static final long BYTES_A_QUESTION = 4 << 20;
 
+  /** Two hashes, with room to gather and sort them. */
+  private static final int BYTES_A_KEY = 40;
+
+  /** The hash of each key as it was written, and of the row that it names, alike at each call. */
+  interface Names {
+    void giveTo(Taker taker) throws IOException;
+  }
+
+  interface Taker {
+    void take(long key, long row);
+  }
+
+  private final Store store;
   private final Sink table;
   private final StagedRows staged;
 
-  /** The hash of each key as it was written, in rising order, and of the row that it names. */
-  private final long[] keys;
+  /** For each part, the lines that are asked about. Each key has one. */
+  private final Map<OutgoingPart, BitSet> lines = new HashMap<>();
 
-  private final long[] rows;
-  private final BitSet asked = new BitSet();
   private final List<TableRow> question = new ArrayList<>();
-  private final List<Integer> indexes = new ArrayList<>();
+  private final List<Long> keys = new ArrayList<>();
   private long questionBytes;
 
-  private SpeltKeys(Sink table, StagedRows staged, long[] keys) {
+  private SpeltKeys(Store store, Sink table, StagedRows staged) {
+    this.store = store;
     this.table = table;
     this.staged = staged;
-    this.keys = keys;
-    this.rows = keys.clone();
   }
 
   /** For each key whose row has other spellings in the epoch, its hash and that of the row. */
@@ -49,35 +63,45 @@ final class SpeltKeys {
     if (table.storedKeys(staged.schema(), List.of()) == null) {
       return Map.of();
     }
-    LongStream.Builder all = LongStream.builder();
-    epoch.forEach((_, _, entry) -> all.add(entry.key));
-    var spelt = new SpeltKeys(table, staged, withoutRepeats(all.build().sorted().toArray()));
-    // A deletion lacks the other columns, which a trigger may need.
-    spelt.askAbout(epoch, store, false);
-    spelt.askAbout(epoch, store, true);
-    spelt.ask();
-    return spelt.several();
-  }
-
-  private static long[] withoutRepeats(long[] sorted) {
-    int count = 0;
-    for (long key : sorted) {
-      if (count == 0 || sorted[count - 1] != key) {
-        sorted[count++] = key;
-      }
+    long[] entries = {0};
+    epoch.forEach((_, _, _) -> entries[0]++);
+    long ranges = 1 + entries[0] * BYTES_A_KEY / (Runtime.getRuntime().maxMemory() / 8);
+    var spelt = new SpeltKeys(store, table, staged);
+    for (long range = 0; range < ranges; range++) {
+      spelt.chooseLines(epoch, inRange(range, ranges));
     }
-    return Arrays.copyOf(sorted, count);
+    return sharingARow(spelt::askAboutAll, ranges);
   }
 
-  private void askAbout(StagedPositions epoch, Store store, boolean deletions) throws IOException {
-    Map<OutgoingPart, BitSet> lines = new HashMap<>();
-    epoch.forEach((_, part, entry) -> {
-      int index = Arrays.binarySearch(keys, entry.key);
-      if (entry.deletes == deletions && !asked.get(index)) {
-        asked.set(index);
-        lines.computeIfAbsent(part, _ -> new BitSet()).set(entry.line);
+  private static LongPredicate inRange(long range, long ranges) {
+    return hash -> Math.floorMod(hash, ranges) == range;
+  }
+
+  private void chooseLines(StagedPositions epoch, LongPredicate wanted) throws IOException {
+    LongStream.Builder all = LongStream.builder();
+    epoch.forEach((_, _, entry) -> {
+      if (wanted.test(entry.key)) {
+        all.add(entry.key);
       }
     });
+    long[] sorted = all.build().toArray();
+    Arrays.sort(sorted);
+    var chosen = new BitSet();
+    // A deletion lacks the other columns, which a trigger may need.
+    for (boolean deletions : List.of(false, true)) {
+      epoch.forEach((_, part, entry) -> {
+        if (entry.deletes == deletions && wanted.test(entry.key)) {
+          int index = Arrays.binarySearch(sorted, entry.key);
+          if (!chosen.get(index)) {
+            chosen.set(index);
+            lines.computeIfAbsent(part, _ -> new BitSet()).set(entry.line);
+          }
+        }
+      });
+    }
+  }
+
+  private void askAboutAll(Taker taker) throws IOException {
     var buffer = new ByteWriter();
     for (var own : lines.entrySet()) {
       OutgoingPart part = own.getKey().only(ChosenLines.of(0, own.getValue()));
@@ -86,39 +110,51 @@ final class SpeltKeys {
           (id, message) -> {
             byte[] key = requireNonNull(message.key());
             question.add(staged.read(id, message));
-            indexes.add(Arrays.binarySearch(keys, KeyPositions.hashOf(Bytes.of(key))));
+            keys.add(KeyPositions.hashOf(Bytes.of(key)));
             questionBytes += message.value() == null ? key.length : message.value().length;
             if (question.size() == ROWS_A_QUESTION || questionBytes >= BYTES_A_QUESTION) {
-              ask();
+              ask(taker);
             }
           });
     }
+    ask(taker);
   }
 
   /** A key that the table can't hold is a spelling of no other. */
-  private void ask() throws IOException {
+  private void ask(Taker taker) throws IOException {
     List<@Nullable String> answers =
         question.isEmpty() ? null : table.storedKeys(staged.schema(), List.copyOf(question));
     for (int i = 0; answers != null && i < answers.size(); i++) {
       String row = answers.get(i);
       if (row != null) {
-        rows[indexes.get(i)] = ~KeyPositions.hashOf(Bytes.of(row.getBytes(UTF_8)));
+        taker.take(keys.get(i), ~KeyPositions.hashOf(Bytes.of(row.getBytes(UTF_8))));
       }
     }
     question.clear();
-    indexes.clear();
+    keys.clear();
     questionBytes = 0;
   }
 
-  private Map<Long, Long> several() {
-    long[] sorted = rows.clone();
-    Arrays.sort(sorted);
+  static Map<Long, Long> sharingARow(Names names, long ranges) throws IOException {
     Map<Long, Long> found = new HashMap<>();
-    for (int i = 0; i < keys.length; i++) {
-      int at = Arrays.binarySearch(sorted, rows[i]);
-      if ((at > 0 && sorted[at - 1] == rows[i])
-          || (at + 1 < sorted.length && sorted[at + 1] == rows[i])) {
-        found.put(keys[i], rows[i]);
+    for (long range = 0; range < ranges; range++) {
+      LongPredicate wanted = inRange(range, ranges);
+      LongStream.Builder gathered = LongStream.builder();
+      names.giveTo((key, row) -> {
+        if (wanted.test(row)) {
+          gathered.add(key).add(row);
+        }
+      });
+      long[] pairs = gathered.build().toArray();
+      long[] rows = new long[pairs.length / 2];
+      Arrays.setAll(rows, i -> pairs[2 * i + 1]);
+      Arrays.sort(rows);
+      for (int i = 0; i < pairs.length; i += 2) {
+        int at = Arrays.binarySearch(rows, pairs[i + 1]);
+        if ((at > 0 && rows[at - 1] == rows[at])
+            || (at + 1 < rows.length && rows[at + 1] == rows[at])) {
+          found.put(pairs[i], rows[at]);
+        }
       }
     }
     return found;
