@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a table may make of the keys that an output gives it, as far as its catalog says. */
 final class KeyForms {
-  private static final UnaryOperator<Object> AS_GIVEN = it -> it;
+  private static final UnaryOperator<Object> AS_GIVEN = UnaryOperator.identity();
   private static final Pattern UUID_GROUPS =
       Pattern.compile("(........)(....)(....)(....)(............)");
   private static final Pattern USUAL_UUID =

@@ -243,7 +243,7 @@ final class Spellings {
             }
           }
 
-          /** The write that was to make this deletion idle may have been refused. */
+          // The write that was to make this deletion idle may have been refused.
           private boolean isKept(SpeltRow row, Change deletion) {
             return idle.get(deletion.turn) && !row.hasOverwritten(deletion.spelling);
           }
