@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.sink.ForkPrerequisites;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;

@@ -6,6 +6,7 @@ import dev.reprise.cluster.leader.OutputSinks.Target;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.sink.CommittedParts;
+import dev.reprise.connect.sink.ForkPrerequisites;
 import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.connect.sink.PartSink;
 import dev.reprise.connect.sink.PublishingNodes;
@@ -168,15 +169,22 @@ final class EpochDelivery {
     PublishingNodes publishers =
         context.errands.publishers(
             history.nodes(), places(history, history.version(last.attempt()), snapshots));
+    Epoch oldest = history.epoch(given.getFirst().epoch()).orElseThrow();
     String committedUrl =
-        requireNonNull(history.version(first.attempt()).submission().outputs().get(output));
+        requireNonNull(history.version(oldest.attempt()).submission().outputs().get(output));
+    List<Amendment.Prerequisite> needed =
+        anchors || before.of(output).epoch() > 0
+            ? amendment.prerequisitesOf(output)
+            : ForkPrerequisites.ofUnanchored(context.env.store(), history, output, target.url())
+                .stream()
+                .toList();
     var tidying = new AtomicLong();
     sinks.use(
         history,
         target,
         sink -> {
           guard.checkPlace(history, target.to(), sink);
-          sink.checkHas(given.getFirst(), committedUrl, amendment.prerequisitesOf(output));
+          sink.checkHas(given.getFirst(), committedUrl, needed);
           if (sink.batchInterval() == null) {
             sink.publish(given.getFirst(), footprint, publishers);
             tidying.set(sink.tidyingMillis());
@@ -184,7 +192,7 @@ final class EpochDelivery {
             sink.publishAll(given, footprint, publishers);
             // The place may have failed over since it was asked, and no epoch of its own would show
             // that.
-            sink.checkHas(given.getFirst(), committedUrl, amendment.prerequisitesOf(output));
+            sink.checkHas(given.getFirst(), committedUrl, needed);
           }
         });
     return new Delivered(after, !anchors, batchInterval(history, target, sinks), tidying.get());

@@ -1,12 +1,12 @@
-package dev.reprise.client;
+package dev.reprise.connect.sink;
 
 import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.connect.OutputUrl;
-import dev.reprise.connect.sink.Destination;
 import dev.reprise.store.Location;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Amendment;
+import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -22,13 +22,41 @@ import java.util.Optional;
  *
  * @param firstEpoch the first of the parent's that the fork runs
  */
-record ForkPrerequisites(Store store, History parent, long firstEpoch) {
+public record ForkPrerequisites(Store store, History parent, long firstEpoch) {
+  /**
+   * What an output's first records build on, if its manifest does not say. That is so for a fork
+   * that was made below {@link Amendment#FIRST_LEVEL}, or from one that never wrote. The nearest
+   * ancestor that has written answers, while the store has it.
+   */
+  public static Optional<Amendment.Prerequisite> ofUnanchored(
+      Store store, History history, String output, String url) throws IOException {
+    Ancestry ancestry = history.version().submission().ancestry();
+    if (ancestry == null) {
+      return Optional.empty();
+    }
+    History fork = history;
+    for (String name : ancestry.ancestors()) {
+      History parent = new Manifest(store, name).read();
+      if (parent.state() == History.State.ABSENT
+          || !Ancestry.familyOf(store, parent.version().submission()).equals(ancestry.family())) {
+        continue;
+      }
+      if (parent.deliveries().of(output).epoch() > 0) {
+        long from = fork.epoch(1).map(it -> it.stepsBackTo(name)).orElse(0L);
+        return new ForkPrerequisites(store, parent, from > 0 ? from : parent.lastEpoch() + 1)
+            .of(output, url, false);
+      }
+      fork = parent;
+    }
+    return Optional.empty();
+  }
+
   /**
    * Empty if the place can't say which epochs it has, or the parent had given the output none.
    *
    * @param excused whether the operator has accepted that the place lacks them
    */
-  Optional<Amendment.Prerequisite> of(String output, String url, boolean excused)
+  public Optional<Amendment.Prerequisite> of(String output, String url, boolean excused)
       throws IOException {
     Submission was = parent.version().submission();
     Location place = Location.of(url);
