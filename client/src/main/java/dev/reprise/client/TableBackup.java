@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 final class TableBackup {
   private static final Logger LOG = LoggerFactory.getLogger(TableBackup.class);
 
-  private record Read(String others, List<StoredObject> objects) {}
+  /** {@code after} is the last epoch that the place surely had as it was read. */
+  private record Read(long after, String others, List<StoredObject> objects) {}
 
   private final ClusterClient client;
   private final Store target;
@@ -47,9 +48,12 @@ final class TableBackup {
           try {
             if (TableCall.mayBeKeyed(before.version().plan(), output, url)) {
               List<StoredObject> objects = new ArrayList<>();
-              TableCall.Answer answer = store(TableCall.Action.READ, output, 0, objects);
+              // The leader knows of a publication before the manifest does.
+              long after =
+                  Math.max(before.published(output), client.status(submission.name()).published());
+              TableCall.Answer answer = store(TableCall.Action.READ, output, after, 0, objects);
               if (answer.keyed()) {
-                reads.put(output, new Read(answer.others(), objects));
+                reads.put(output, new Read(after, answer.others(), objects));
               }
             }
           } catch (IOException e) {
@@ -68,8 +72,13 @@ final class TableBackup {
             copied.version().submission().outputs().get(output))) {
           throw new IOException("its URL changed meanwhile");
         }
+        if (copied.amendments().entrySet().stream()
+            .anyMatch(
+                it -> it.getKey() > read.after && it.getValue().rewinds().containsKey(output))) {
+          throw new IOException("it had yet to be put back, and may have rows that are undone");
+        }
         List<StoredObject> later = new ArrayList<>();
-        store(TableCall.Action.LIST_LATER, output, epoch, later);
+        store(TableCall.Action.LIST_LATER, output, read.after, epoch, later);
         new SavedTable(
                 uniqueName,
                 epoch,
@@ -87,7 +96,7 @@ final class TableBackup {
   }
 
   private TableCall.Answer store(
-      TableCall.Action action, String output, long epoch, List<StoredObject> objects)
+      TableCall.Action action, String output, long after, long epoch, List<StoredObject> objects)
       throws IOException {
     return new TableCall(
             action,
@@ -95,7 +104,7 @@ final class TableBackup {
             submission,
             output,
             before.version().plan().rowsOf(output),
-            before.published(output),
+            after,
             epoch,
             null,
             null)
