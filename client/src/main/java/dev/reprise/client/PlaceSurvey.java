@@ -144,12 +144,13 @@ record PlaceSurvey(
             place, List.of(), null, Footprint.foreign(store, history, found), null, false);
       }
     }
+    var ofFamily = new MarkSurvey(submission.name(), place.code, place.output, place.url, family);
     if (url.atOnce()) {
-      return unmarked(place, "at-least-once output leaves no marks");
+      var lost = Footprint.foreign(store, history, notedCommits(reader, ofFamily));
+      return new PlaceSurvey(
+          place, List.of(), null, lost, "at-least-once output leaves no marks", false);
     }
-    List<Footprint> marks =
-        reader.marks(
-            new MarkSurvey(submission.name(), place.code, place.output, place.url, family));
+    List<Footprint> marks = reader.marks(ofFamily);
     var last =
         new MarkSurvey(
             submission.name(),
@@ -170,6 +171,18 @@ record PlaceSurvey(
             Footprint.foreign(store, history, marks),
             namesake ? "another pipeline of its name has written there since" : null,
             false);
+  }
+
+  /** An at-least-once output works without the right to read or leave marks. */
+  private static List<Footprint> notedCommits(MarkSurvey.Reader reader, MarkSurvey survey)
+      throws InterruptedIOException {
+    try {
+      return reader.marks(survey);
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException _) {
+      return List.of();
+    }
   }
 
   /** The stamps of those of the family that are no part of this pipeline's past. */

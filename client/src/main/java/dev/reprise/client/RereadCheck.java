@@ -102,7 +102,10 @@ final class RereadCheck {
         : lostWithRelatives(client, store, history, next, places);
   }
 
-  /** A relative that the store no longer has is a lost history: only its marks are left. */
+  /**
+   * A relative that the store no longer has is a lost history: only its marks are left. Those of an
+   * at-least-once output don't say that records came with them.
+   */
   private static @Nullable String lostWithRelatives(
       ClusterClient client, Store store, History history, Submission next, List<String> places)
       throws IOException {
@@ -117,7 +120,7 @@ final class RereadCheck {
             .formatted(survey.place().output(), survey.doubt());
       }
       for (Footprint footprint : survey.foreign()) {
-        if (footprint.stamp().hasOutput() && footprint.awaitsRestore(history)) {
+        if (footprint.awaitsRestore(history)) {
           return needsVouching(footprint.stamp().pipeline());
         }
       }

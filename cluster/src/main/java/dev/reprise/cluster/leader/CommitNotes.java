@@ -1,6 +1,8 @@
 package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.leader.OutputSinks.Target;
+import dev.reprise.connect.FolderUrl;
+import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.ReadSince;
 import dev.reprise.connect.sink.ForeignEpoch;
 import dev.reprise.protocol.Environment;
@@ -38,6 +40,8 @@ final class CommitNotes {
   /** What a folder was last given of that. */
   private volatile @Nullable String noted;
 
+  private volatile @Nullable Target signed;
+
   CommitNotes(Environment env, RestoreGuard guard) {
     this.env = env;
     this.guard = guard;
@@ -74,6 +78,9 @@ final class CommitNotes {
     List<Target> folders = all.stream().filter(Target::isFolder).toList();
     Target keeper = (own.isFolder() || folders.isEmpty()) ? own : folders.getFirst();
     List<Target> keepers = (farAhead || folders.isEmpty()) ? List.of(keeper) : folders;
+    if (!keeper.equals(own)) {
+      sign(history, commit, own, sinks);
+    }
     boolean vouches =
         !folders.isEmpty() && due.contains(own.output()) && !keepsMarks(history, own, sinks);
     boolean notesFiles =
@@ -99,6 +106,25 @@ final class CommitNotes {
     }
     noted = commit.read();
     return vouches;
+  }
+
+  /**
+   * Leaves one note in the place of a fork's at-least-once output, whose records come with no
+   * marks. Nothing else would show there that the fork has read followed files, once it is purged.
+   */
+  private void sign(History history, Footprint commit, Target own, OutputSinks sinks) {
+    if (own.equals(signed)
+        || own.submission().ancestry() == null
+        || !OutputUrl.parse(own.url()).atOnce()
+        || FolderUrl.followed(own.submission().inputs()).isEmpty()) {
+      return;
+    }
+    signed = own;
+    try {
+      sinks.use(history, own, sink -> sink.note(commit, own.output()));
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn("Can't note in '{}' that this fork writes there: {}", own.output(), e.toString());
+    }
   }
 
   private static boolean keepsMarks(History history, Target target, OutputSinks sinks) {

@@ -3,6 +3,7 @@ package dev.reprise.cluster.keyed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.Format;
+import dev.reprise.api.Message;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Address;
@@ -12,6 +13,7 @@ import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -33,11 +35,10 @@ public final class Upserting implements PipelineDefinition, Connector {
   @Override
   public void define(Pipeline pipeline) {
     long skips = Long.parseLong(pipeline.parameter("skips"));
-    pipeline
-        .read("rows", Row.class)
-        .untimed()
-        .filter(row -> row.v() % skips != 0)
-        .writeTo("out", Format.<Row>rows().key("k"));
+    var kept = pipeline.read("rows", Row.class).untimed().filter(row -> row.v() % skips != 0);
+    for (String output : pipeline.parameter("outputs", "out").split(",", -1)) {
+      kept.writeTo(output, Format.<Row>rows().key("k"));
+    }
   }
 
   @Override
@@ -112,15 +113,42 @@ public final class Upserting implements PipelineDefinition, Connector {
       List<String> lines = new ArrayList<>();
       for (Output output : outputs) {
         for (Part part : output.parts()) {
-          part.readInto((_, row) ->
-              lines.add(
-                  "row "
-                      + new String(row.key(), UTF_8)
-                      + (row.value() == null ? "" : "\t" + new String(row.value(), UTF_8))));
+          part.readInto((_, row) -> lines.add(lineOf(row)));
         }
       }
       lines.add("epoch %s\t%d %s".formatted(last.publisher(), last.epoch(), last.committed()));
       commit(seen, lines);
+    }
+
+    private static String lineOf(Message row) {
+      return "row "
+          + new String(row.key(), UTF_8)
+          + (row.value() == null ? "" : "\t" + new String(row.value(), UTF_8));
+    }
+
+    @Override
+    public Writer writer() {
+      return new Writer() {
+        @Override
+        public void accept(String id, Message row) throws IOException {
+          append(lineOf(row));
+        }
+
+        @Override
+        public void flush() {}
+      };
+    }
+
+    /** A task's rows and the leader's marks may come at the same time. */
+    private void append(String line) throws IOException {
+      while (true) {
+        try {
+          commit(commits(), List.of(line));
+          return;
+        } catch (FileAlreadyExistsException _) {
+          // It follows the other.
+        }
+      }
     }
 
     @Override
@@ -148,7 +176,7 @@ public final class Upserting implements PipelineDefinition, Connector {
 
     @Override
     public void write(String family, String writer, String mark) throws IOException {
-      commit(commits(), List.of("mark %s %s\t%s".formatted(family, writer, mark)));
+      append("mark %s %s\t%s".formatted(family, writer, mark));
     }
   }
 }

@@ -12,6 +12,10 @@ import dev.reprise.client.RestoreChoice;
 import dev.reprise.client.TableChoice;
 import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.keyed.Upserting;
+import dev.reprise.protocol.net.Secret;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.backup.StoreCopy;
+import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
@@ -34,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Holds the commands that go back to a plain model, on real nodes. The pipeline steps back, is
@@ -59,6 +64,7 @@ class GoingBackModelTest {
   private String pipeline = "p";
   private int skips = 2;
   private int names;
+  private boolean folderToo;
   private final List<Upserting.Row> input = new ArrayList<>();
 
   /** For each row of the input, the parameter with which the surviving history ran it. */
@@ -158,6 +164,83 @@ class GoingBackModelTest {
     settle();
   }
 
+  /** The level is raised in between, as after a release has been rolled out. */
+  @ParameterizedTest
+  @CsvSource({"false, true", "false, false", "true, true", "true, false"})
+  void aForkFromBelowTheLevelOfAmendmentsStopsOnlyIfItsTableLacksAnEpoch(
+      boolean forkedAgain, boolean lacks) throws Exception {
+    random = new Random(1);
+    var earlier = new DirectoryStore(dir.resolve("earlier"));
+    var _ = Secret.readOrCreate(earlier);
+    StoreCopy.begin(earlier, new DirectoryStore(dir.resolve("store")), false)
+        .seal(Amendment.FIRST_LEVEL - 1, earlier.url());
+    submit();
+    int before = table.commits().size();
+    arrive();
+    fork(change(0, false), TableChoice.USUAL);
+    settle();
+    assertThat(history().amendments()).isEmpty();
+    client.raiseLevel(Amendment.FIRST_LEVEL);
+    if (forkedAgain) {
+      fork(change(0, false), TableChoice.USUAL);
+      settle();
+    }
+    if (!lacks) {
+      arrive();
+      return;
+    }
+
+    client.stop(pipeline);
+    truncate(before);
+    client.resume(pipeline);
+    send(List.of(new Upserting.Row(0, unskipped())));
+    eventually(() -> isPublished() || client.status(pipeline).problem() != null);
+    String problem = client.status(pipeline).problem();
+    assertThat(problem).contains("had confirmed", " of p,");
+    client.upgrade(pipeline, excusing(problem, 0));
+    eventually(this::isPublished);
+  }
+
+  /** The copy would have the rows that are undone, and going back to it would bring them back. */
+  @Test
+  void aBackupHasNoCopyOfATableThatHasYetToBePutBack() throws Exception {
+    random = new Random(1);
+    submit();
+    save();
+    arrive();
+    client.cancel("p");
+    Saved to = goBack();
+    Path lock = Files.createFile(table.folder().resolve("locked"));
+    var command =
+        new FutureTask<>(
+            () -> client.fork("p", "q", change(to.epoch, true), false, rewindFrom(to)));
+    Thread.startVirtualThread(command);
+    pipeline = "q";
+    eventually(() -> history().lastEpoch() > 0);
+    save();
+    Files.delete(lock);
+    command.get();
+    settle();
+
+    Upgrade back = change(saved.getLast().epoch, true);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.upgrade("q", back, rewindFrom(saved.getLast())))
+        .withMessageContaining("can't be put back");
+  }
+
+  /** Its rows come with no marks, and its commits are noted in a folder if it has one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takingBackTheRowsOfAPurgedAtLeastOnceForkNeedsTheOperatorsWord(boolean hasFolder)
+      throws Exception {
+    random = new Random(1);
+    folderToo = hasFolder;
+    submit("?delivery=at-least-once");
+    replacePurgedFork();
+    settle();
+    arrive();
+  }
+
   private void truncate(int commits) throws IOException {
     List<Path> all = table.commits();
     for (Path commit : all.subList(commits, all.size())) {
@@ -167,21 +250,33 @@ class GoingBackModelTest {
 
   /** Its URL has an option that an earlier failover has left there, which must excuse no other. */
   private void submit() throws Exception {
+    submit(random.nextBoolean() ? "?lost-until=9999" : "");
+  }
+
+  private void submit(String options) throws Exception {
     start();
     table = new Upserting.Table(Files.createDirectory(dir.resolve("table")));
-    String url = "table://" + table.folder() + (random.nextBoolean() ? "?lost-until=9999" : "");
+    String url = "table://" + table.folder() + options;
     Job job = new Table(dir, Upserting.class).job(pipeline, url, "out");
     client.submit(
         new Job(
             pipeline,
             job.jar(),
-            Map.of("skips", "" + skips),
+            Map.of("skips", "" + skips, "outputs", folderToo ? "out,folder" : "out"),
             job.inputs(),
-            job.outputs(),
+            withNewFolder(job.outputs()),
             1,
             Duration.ofMillis(100),
             null));
     arrive();
+  }
+
+  private Map<String, String> withNewFolder(Map<String, String> outputs) {
+    Map<String, String> all = new TreeMap<>(outputs);
+    if (folderToo) {
+      all.put("folder", dir.resolve("folder" + names++).toString());
+    }
+    return all;
   }
 
   private void start() throws Exception {
@@ -190,7 +285,7 @@ class GoingBackModelTest {
   }
 
   private Upgrade change(long fromEpoch, boolean republish) {
-    return change(fromEpoch, republish, Map.of());
+    return change(fromEpoch, republish, withNewFolder(Map.of()));
   }
 
   private Upgrade change(long fromEpoch, boolean republish, Map<String, String> outputs) {
@@ -322,21 +417,26 @@ class GoingBackModelTest {
       assertThat(table.rows()).isEqualTo(expected());
     } else {
       assertThat(problem).contains("had confirmed");
-      makeLostRowsAgain(problem.replaceFirst(".*(lost-until=\\d+).*", "$1"));
+      makeLostRowsAgain(problem);
     }
   }
 
   /** One command accepts the loss, as the problem advises, and steps back. */
-  private void makeLostRowsAgain(String option) throws Exception {
+  private void makeLostRowsAgain(String problem) throws Exception {
     if (saved.isEmpty()) {
       return;
     }
     Saved to = goBack();
-    var change = change(to.epoch, true, Map.of("out", "table://" + table.folder() + "?" + option));
-    client.upgrade(pipeline, change.redirecting(List.of("out")), rewindFrom(to));
+    client.upgrade(pipeline, excusing(problem, to.epoch), rewindFrom(to));
     catchUp();
     eventually(this::isPublished);
     assertThat(table.rows()).isEqualTo(expected());
+  }
+
+  private Upgrade excusing(String problem, long fromEpoch) {
+    String option = problem.replaceFirst(".*(lost-until=\\d+).*", "$1");
+    var outputs = Map.of("out", "table://" + table.folder() + "?" + option);
+    return change(fromEpoch, fromEpoch > 0, outputs).redirecting(List.of("out"));
   }
 
   /** A value that no code skips, and that no row has had. */
