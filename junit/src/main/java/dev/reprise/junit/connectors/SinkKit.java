@@ -2,6 +2,7 @@ package dev.reprise.junit.connectors;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.junit.connectors.KitEpoch.Step;
 import java.io.Closeable;
@@ -277,10 +278,24 @@ public final class SinkKit {
     dropCurrent();
     publisher = "kit-" + UUID.randomUUID();
     epochs.clear();
+    current = opener.call();
+    if (current instanceof BatchSink) {
+      beginWithNoParts();
+    }
     for (int i = 0; i < 2; i++) {
       commit();
       publish(waiting(), () -> {});
       compare();
+    }
+  }
+
+  /** A sink that passed over it would seem to have lost it, and its output would stop. */
+  private void beginWithNoParts() throws Exception {
+    story.add("its first epoch has no parts");
+    epochs.add(new KitEpoch(publisher, 1, keyed));
+    publish(waiting(), () -> {});
+    if (current instanceof BatchSink sink && sink.lastPublished(publisher) == null) {
+      throw broken("the sink did not note an epoch that has no parts", null);
     }
   }
 

@@ -37,6 +37,7 @@ class SinkKitTest {
     GOES_ON_AFTER_A_FAILED_READ,
     WRITES_WHEN_IT_IS_CLOSED,
     FORGETS_ITS_EPOCH,
+    PASSES_OVER_AN_EMPTY_EPOCH,
     NOTES_THE_FIRST_EPOCH,
     NOTES_ANOTHER_TIME,
     MIXES_UP_PUBLISHERS,
@@ -89,7 +90,8 @@ class SinkKitTest {
       }
       rows.forEach(
           mistake == Mistake.WRITES_WHEN_IT_IS_CLOSED ? unwritten::add : SinkKitTest.this::apply);
-      if (mistake != Mistake.FORGETS_ITS_EPOCH) {
+      if (mistake != Mistake.FORGETS_ITS_EPOCH
+          && !(mistake == Mistake.PASSES_OVER_AN_EMPTY_EPOCH && end.parts().isEmpty())) {
         last.put(
             key(end.publisher()),
             new PublishedEpoch(
@@ -166,6 +168,7 @@ class SinkKitTest {
         switch (mistake) {
           case NOTES_ANOTHER_TIME, MIXES_UP_PUBLISHERS -> "the sink keeps failing";
           case MIXES_UP_FAMILIES, KEEPS_THE_FIRST_MARK -> "the marks should be";
+          case PASSES_OVER_AN_EMPTY_EPOCH -> "did not note an epoch that has no parts";
           default -> "the place lacks";
         };
     for (long seed : LongStream.range(0, 20).toArray()) {
