@@ -12,6 +12,7 @@ import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,7 +110,12 @@ final class PlaceChecks {
 
   /** A relative goes on trying to put a place back even once it has been cancelled. */
   private void checkNoRewindWaits() throws IOException {
-    for (OutputPlaces relative : OutputPlaces.ofRelatives(store, job.inputs(), history)) {
+    List<OutputPlaces> others =
+        new ArrayList<>(OutputPlaces.ofRelatives(store, job.inputs(), history));
+    if (forks) {
+      others.add(own);
+    }
+    for (OutputPlaces relative : others) {
       History its = relative.history();
       if (OutputPlaces.awaitsRewind(its)
           && client.status(relative.pipeline()).published()

@@ -150,12 +150,15 @@ class GoingBackModelTest {
         new FutureTask<>(
             () -> client.fork("p", "q", change(to.epoch, true), false, rewindFrom(to)));
     Thread.startVirtualThread(command);
-    eventually(() -> new Manifest(cluster.store, "q").read().lastEpoch() > 0);
+    eventually(() -> new Manifest(cluster.store, "q").read().lastEpoch() > 1);
     Thread.startVirtualThread(new FutureTask<>(() -> client.cancel("q")));
     eventually(() -> new Manifest(cluster.store, "q").read().ended());
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> client.fork("p", "r", change(to.epoch, true), false, rewindFrom(to)))
+        .withMessageContaining("q has yet to put");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("q", "r", change(2, true), false, TableChoice.USUAL))
         .withMessageContaining("q has yet to put");
     Files.delete(lock);
     command.get();
