@@ -139,17 +139,8 @@ class GoingBackModelTest {
 
   @Test
   void aForkThatIsCancelledBeforeItsRewindIsOutKeepsOthersFromItsTable() throws Exception {
-    random = new Random(1);
-    submit();
-    save();
-    arrive();
-    client.cancel("p");
-    Saved to = goBack();
-    Path lock = Files.createFile(table.folder().resolve("locked"));
-    var command =
-        new FutureTask<>(
-            () -> client.fork("p", "q", change(to.epoch, true), false, rewindFrom(to)));
-    Thread.startVirtualThread(command);
+    FutureTask<?> command = forkIntoALockedTable();
+    Saved to = saved.getLast();
     eventually(() -> new Manifest(cluster.store, "q").read().lastEpoch() > 1);
     Thread.startVirtualThread(new FutureTask<>(() -> client.cancel("q")));
     eventually(() -> new Manifest(cluster.store, "q").read().ended());
@@ -160,7 +151,7 @@ class GoingBackModelTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> client.fork("q", "r", change(2, true), false, TableChoice.USUAL))
         .withMessageContaining("q has yet to put");
-    Files.delete(lock);
+    Files.delete(table.folder().resolve("locked"));
     command.get();
     client.await("q");
     fork(change(to.epoch, true), rewindFrom(to));
@@ -207,21 +198,11 @@ class GoingBackModelTest {
   /** The copy would have the rows that are undone, and going back to it would bring them back. */
   @Test
   void aBackupHasNoCopyOfATableThatHasYetToBePutBack() throws Exception {
-    random = new Random(1);
-    submit();
-    save();
-    arrive();
-    client.cancel("p");
-    Saved to = goBack();
-    Path lock = Files.createFile(table.folder().resolve("locked"));
-    var command =
-        new FutureTask<>(
-            () -> client.fork("p", "q", change(to.epoch, true), false, rewindFrom(to)));
-    Thread.startVirtualThread(command);
+    FutureTask<?> command = forkIntoALockedTable();
     pipeline = "q";
     eventually(() -> history().lastEpoch() > 0);
     save();
-    Files.delete(lock);
+    Files.delete(table.folder().resolve("locked"));
     command.get();
     settle();
 
@@ -242,6 +223,22 @@ class GoingBackModelTest {
     replacePurgedFork();
     settle();
     arrive();
+  }
+
+  /** The command that makes q of p returns once the table is unlocked. */
+  private FutureTask<?> forkIntoALockedTable() throws Exception {
+    random = new Random(1);
+    submit();
+    save();
+    arrive();
+    client.cancel("p");
+    Saved to = goBack();
+    Files.createFile(table.folder().resolve("locked"));
+    var command =
+        new FutureTask<>(
+            () -> client.fork("p", "q", change(to.epoch, true), false, rewindFrom(to)));
+    Thread.startVirtualThread(command);
+    return command;
   }
 
   private void truncate(int commits) throws IOException {
