@@ -316,7 +316,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Time | A | `operators/calendar-before-1970.sh` | right: [journal](bugs/calendar-before-1970.md) |
 | Time | C | `operators/bounded-input-waits-for-a-live-one.sh` | right: [journal](bugs/bounded-input-waits-for-a-live-one.md) |
 | Time | C | `operators/many-short-timer-series-fail.sh` | right: [journal](bugs/many-short-timer-series-fail.md) |
-| Time | C | `load/one-keys-timers-hold-the-epoch.sh` | open: [case](../faults/known/load/one-keys-timers-hold-the-epoch.sh) |
+| Time | C | `load/one-keys-timers-hold-the-epoch.sh` | open: case |
 | State | A starred | `operators/adding-expiry-erases-state.sh` | right: [journal](bugs/adding-expiry-erases-state.md) |
 | State | A starred | `operators/timing-an-input-erases-state.sh` | right: [journal](bugs/adding-expiry-erases-state.md) |
 | State | A starred | `operators/expired-state-comes-back.sh` | right: [journal](bugs/adding-expiry-erases-state.md) |
@@ -767,7 +767,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 3 | | `blocked-definition-bars-its-own-upgrade` | mended, or narrowed to another case: [journal](bugs/blocked-definition-bars-its-own-upgrade.md) |
 | Found in landing 3 | | `hot-exception-fails-a-test` | mended, or narrowed to another case: [journal](bugs/hot-exception-fails-a-test.md) |
 | Found in landing 3 | | `repair-behind-a-join-misses-timers` | mended, or narrowed to another case: [journal](bugs/repair-behind-a-join-misses-timers.md) |
-| Found in landing 3 | | `timers-before-a-window-hold-the-epoch` | open: [case](../faults/known/load/timers-before-a-window-hold-the-epoch.sh), [journal](bugs/timers-before-a-window-hold-the-epoch.md) |
+| Found in landing 3 | | `timers-before-a-window-hold-the-epoch` | open: case, [journal](bugs/timers-before-a-window-hold-the-epoch.md) |
 | Found in landing 3 | | `shorter-daily-file-is-lost` | mended in landing 4, or narrowed to another case: [journal](bugs/shorter-daily-file-is-lost.md) |
 | Found in landing 3 | | `process-that-reads-its-watermark-drops-all` | mended, or narrowed to another case: [journal](bugs/process-that-reads-its-watermark-drops-all.md) |
 | Found in landing 3 | | `same-backup-twice-with-a-late-node-skips-input` | mended in landing 4, or narrowed to another case: [journal](bugs/same-backup-twice-with-a-late-node-skips-input.md) |
@@ -845,7 +845,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 | Found in landing 5 | | `new-object-with-an-unended-row-is-held` | open: since [fixed](file-ledger.md), [journal](bugs/new-object-with-an-unended-row-is-held.md) |
 | Found in landing 5 | | `node-stops-before-its-uploads` | mended, or narrowed to another case: [journal](bugs/node-stops-before-its-uploads.md) |
 | Found in landing 5 | | `odd-scheme-becomes-a-folder` | mended, or narrowed to another case: [journal](bugs/odd-scheme-becomes-a-folder.md) |
-| Found in landing 5 | | `one-keys-timers-hold-the-epoch` | open: [case](../faults/known/load/one-keys-timers-hold-the-epoch.sh), [journal](bugs/one-keys-timers-hold-the-epoch.md) |
+| Found in landing 5 | | `one-keys-timers-hold-the-epoch` | open: case, [journal](bugs/one-keys-timers-hold-the-epoch.md) |
 | Found in landing 5 | | `published-idle-window-holds-later-windows` | open: [case](../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) |
 | Found in landing 5 | | `redirect-after-restore-refuses-a-repeat` | open: case `redirect-after-restore-refuses-a-repeat.sh`, [journal](bugs/redirect-after-restore-refuses-a-repeat.md) |
 | Found in landing 5 | | `refused-epoch-is-said-to-be-published` | mended, or narrowed to another case: [journal](bugs/refused-epoch-is-said-to-be-published.md) |
