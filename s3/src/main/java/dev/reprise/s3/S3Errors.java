@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Set;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -41,7 +42,10 @@ final class S3Errors {
     if (e instanceof S3Exception reply) {
       return reply.isThrottlingException() || PASSING.contains(reply.statusCode());
     }
-    return e.getCause() instanceof IOException || e.getCause() instanceof RetryableException;
+    // A reply that is cut off fails in its parser.
+    return e.getCause() instanceof IOException
+        || e.getCause() instanceof RetryableException
+        || e.getCause() instanceof XMLStreamException;
   }
 
   static String errorCode(S3Exception e) {

@@ -220,6 +220,20 @@ class S3FaultsTest {
   }
 
   @Test
+  void aListingThatIsCutOffMayPass() {
+    HttpHandler cut =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 1_000);
+          exchange.getResponseBody().write("<ListBucketResult><Contents>".getBytes(UTF_8));
+          exchange.getResponseBody().flush();
+          exchange.close();
+        };
+    replies(Collections.nCopies(10, cut).toArray(HttpHandler[]::new));
+    assertThatThrownBy(store::listVersions).isInstanceOf(Unavailable.class);
+    script.clear();
+  }
+
+  @Test
   void aFullDiskAndASpentQuotaAreStoreFull() {
     replies(error(507, "XMinioStorageFull"), error(400, "XMinioAdminBucketQuotaExceeded"));
     assertThatThrownBy(() -> store.create("entry", MINE)).isInstanceOf(StoreFull.class);
