@@ -1,6 +1,7 @@
 package dev.reprise.cli.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.client.ScriptUrls;
@@ -103,6 +104,10 @@ class PipelineFileTest {
         """;
     var file = PipelineFile.of(Files.writeString(dir.resolve("t.sql"), text));
     assertThat(file.inputsWith(Map.of()).get("t")).contains("every=600s");
+
+    Path never = Files.writeString(dir.resolve("never.sql"), text.replace("10 min", "0 s"));
+    assertThatThrownBy(() -> PipelineFile.of(never).inputsWith(Map.of()))
+        .hasMessageContaining("source.monitor-interval");
   }
 
   @Test

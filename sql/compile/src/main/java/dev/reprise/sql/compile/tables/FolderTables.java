@@ -67,6 +67,11 @@ final class FolderTables implements TableConnector {
     Map<String, String> query = new TreeMap<>(Map.of("idle", TableUrls.idle(options, settings)));
     Duration every = options.duration("source.monitor-interval");
     if (every.isZero()) {
+      if (options.get("source.monitor-interval") != null
+          && settings.follows(PlanRule.MONITOR_INTERVAL)) {
+        throw options.refusal(
+            "source.monitor-interval", "must be above zero. Leave it out to read the folder once");
+      }
       query.clear();
     } else if (isParquet(options) || !table.partitionColumns().isEmpty()) {
       throw options.refusal(
