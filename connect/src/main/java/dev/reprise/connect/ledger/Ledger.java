@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * d/HASH/            the {@link Digest}s that release 0.4.0 left for names with that hash
  * r/ID/              how far a file with that id was read, under one of this task's names
  * i/ID/              the name that a file with that id last had, whichever task's it was
+ * a//NAME            the time of writing up to which a log's archives are accounted for
  * </pre>
  *
  * <p>The earlier generations of a name form a trie. Each is under the fewest of its marks that
@@ -251,6 +252,15 @@ public final class Ledger implements AutoCloseable {
 
   public @Nullable String nameOf(String fileId) throws IOException {
     return get(key('i', fileId, ""), String.class);
+  }
+
+  public void noteArchivedUntil(String log, long millis) {
+    put(key('a', "", log), millis);
+  }
+
+  /** 0 if none was noted. */
+  public long archivedUntil(String log) throws IOException {
+    return number(key('a', "", log));
   }
 
   public void noteReading(String fileId, FileRead read) {

@@ -345,7 +345,7 @@ public final class FolderSource implements Source {
     return missing(names, how, PUT_IT_BACK);
   }
 
-  private IOException missing(List<String> names, String how, String remedy) {
+  IOException missing(List<String> names, String how, String remedy) {
     return new IOException(
         "%s in %s %s: %s. To go on without those records, add %s"
             .formatted(

@@ -62,6 +62,7 @@ final class FolderWatch {
   private final FileAnswers answers;
   private final RecentlyDeleted deleted;
   private final RotatedLogs rotated;
+  private final LogArchives archives;
   private final GrownElsewhere grown;
   private final FormerNames formerNames;
   private final Map<String, FollowedFile> open = new TreeMap<>();
@@ -138,6 +139,7 @@ final class FolderWatch {
     this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil());
     boolean areLogs = arrivals.areLogs() && means.level() >= FileAnswers.LEVEL_WITH_FEEDS;
     this.rotated = new RotatedLogs(source, means, deleted, areLogs, gone::add);
+    this.archives = new LogArchives(source, ledger, deleted, owns, positions);
     this.grown = new GrownElsewhere(source, ledger, rotated);
     this.formerNames = new FormerNames(source, owns, ledger, this::readOf);
     for (TaskSnapshot task : restored) {
@@ -390,6 +392,8 @@ final class FolderWatch {
         .sorted(Comparator.comparingLong(it -> it.getValue().entry.modifiedMillis()))
         .forEach(it -> deleted.left(it.getKey()));
     long now = System.currentTimeMillis();
+    Map<String, ReadSoFar> readBefore = new HashMap<>();
+    open.forEach((name, file) -> readBefore.put(name, file.read));
     rotated.judge(listing);
     for (FollowedFile file : List.copyOf(open.values())) {
       if (handOverIfRotated(file, now)) {
@@ -410,6 +414,9 @@ final class FolderWatch {
       new OwedFiles(source, listing, open).check(seen, owns, answers);
     }
     rotated.checkNoneWasMissed(listing);
+    if (rotated.areDeclared() && isOnlyAppendedTo()) {
+      archives.check(listing, readBefore);
+    }
     if (round == 1) {
       formerNames.recall(listing);
     }

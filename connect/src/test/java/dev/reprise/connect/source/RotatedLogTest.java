@@ -1,6 +1,7 @@
 package dev.reprise.connect.source;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,7 +11,9 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A log gets a name that is not input, another takes its name, and its writer adds a line. */
 class RotatedLogTest {
   @TempDir Path in;
+
+  /** Later than the times that the file system gives. */
+  private long clock = System.currentTimeMillis() + 3_600_000;
 
   private Followers follow(String lines, String repeats) throws IOException {
     Files.createDirectory(in.resolve("_old"));
@@ -118,6 +124,95 @@ class RotatedLogTest {
       }
       assertThat(run.start(1).readAll().commit().committed)
           .containsExactlyInAnyOrderElementsOf(wanted ? List.of("1", "2", "3") : List.of("1", "3"));
+    }
+  }
+
+  private Path write(String name, String lines) throws IOException {
+    Path file = Files.writeString(in.resolve(name), lines, CREATE, APPEND);
+    clock += 1_000;
+    return Files.setLastModifiedTime(file, FileTime.fromMillis(clock));
+  }
+
+  /** As logrotate does, it keeps the file's time. */
+  private Path compress(String name, String archive) throws IOException {
+    Path file = in.resolve(name);
+    try (var out = new GZIPOutputStream(Files.newOutputStream(in.resolve(archive)))) {
+      Files.copy(file, out);
+    }
+    Files.setLastModifiedTime(in.resolve(archive), Files.getLastModifiedTime(file));
+    FileClock.deleteOnceOlder(file);
+    return in.resolve(archive);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"app.log.1.gz", "app.log-20270109.gz", "old/app.log.1.gz", "app.log.gz"})
+  void linesThatWereCompressedUnreadStopTheInputUntilTheyAreGivenUp(String archive)
+      throws IOException {
+    Files.createDirectory(in.resolve("old"));
+    try (var run = follow("1\n", "rotated")) {
+      write("app.log", "2\n");
+      compress("app.log", archive);
+      Files.writeString(in.resolve("app.log"), "3\n");
+      assertThatThrownBy(run::commit).hasMessageContainingAll(archive, "first 2 bytes");
+      assertThatThrownBy(run.start(2)::readAll).hasMessageContaining(archive);
+
+      String url = run.url;
+      run.url += "&lost=" + FolderSource.asOption(List.of(archive));
+      run.start(1).readAll().commit().url = url;
+      assertThat(run.start(3).readAll().commit().committed).containsExactly("1", "3");
+    }
+  }
+
+  @Test
+  void lateLinesThatWereCompressedUnreadStopTheInput() throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      rotate("app.log.1", "3\n");
+      run.readAll().commit();
+      write("app.log.1", "2\n");
+      compress("app.log.1", "app.log.2.gz");
+      assertThatThrownBy(run::commit).hasMessageContainingAll("app.log.2.gz", "first 2 bytes");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"app.log", "new.log"})
+  void oneThatNoTaskSawStopsTheInputThoughNoLogBeforeItIsThere(String log) throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      FileClock.deleteOnceOlder(in.resolve("app.log"));
+      Path unseen = write(log + ".1", "2\n");
+      write(log, "3\n");
+      assertThatThrownBy(run.start(2)::readAll).hasMessageContaining(log + ".1");
+      Files.move(unseen, in.resolve("missed.log"));
+      assertThat(run.start(1).readAll().commit().committed)
+          .containsExactlyInAnyOrder("1", "2", "3");
+    }
+  }
+
+  @Test
+  void archivesAndCopiesThatHaveNothingUnreadStopNothing() throws IOException {
+    write("app.log.1", "older than the input\n");
+    try (var run = follow("1\n", "rotated")) {
+      compress("app.log.1", "app.log.3.gz");
+      run.start(2).readAll().commit();
+
+      write("app.log", "2\n");
+      run.readAll().commit();
+      write("app.log.20270109", "1\n");
+      write("app.log.lock", "no log\n");
+      write("app.log-errors.1", "another log's\n");
+      run.readAll().commit();
+
+      Files.setLastModifiedTime(compress("app.log", "app.log.2.gz"), FileTime.fromMillis(++clock));
+      write("app.log", "3\n");
+      run.readAll().commit();
+
+      rotate("app.log.1", "4\n");
+      write("app.log.1.gz", "half written");
+      run.readAll().commit();
+      Files.setLastModifiedTime(
+          compress("app.log.1", "app.log.1.gz"), FileTime.fromMillis(++clock));
+      run.readAll().commit();
+      assertThat(run.start(3).readAll().commit().committed).containsExactly("1", "2", "3", "4");
     }
   }
 
