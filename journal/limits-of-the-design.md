@@ -44,3 +44,31 @@ A step back reads T seconds of input again, and a repair runs them again beside 
 
 Freshness is promised from when a record is read, and only while the pipeline keeps up. Nothing promises a time to catch up. `status` must say that the pipeline is behind, which `KeepingUpTest` covers, and epochs must stay short in a backlog, which `BarrierDelayTest` does.
 The run behind this row was not repeated.
+
+## An aborted upload behind a reader
+
+A model that had no part in [the argument](bugs/destroyed-copy-behind-a-busy-reader.md) checked it for 0.7.0. **It holds, so this can only be an assumption,** as long as a reader may delete files, the bucket keeps no versions, and a plain kill needs no operator.
+
+We ran the case and its twin on MinIO. The next leader found the same three objects and the same upload in both. It went on in both, which gave 30 records of 30 in the twin, and 20 after the abort.
+
+The leader's requests are the same in both histories until it dies, so only the request that shows the file could leave a difference. That request changes one key, which the reader then deletes, and uses up the upload, as an abort does. We looked for another way to show a file:
+
+| Design | Why it fails |
+|---|---|
+| Stage an object, and show it by a conditional put or copy | The condition holds again once the reader has deleted the file, so a stalled leader or its successor doubles it. |
+| Stage two uploads of each file | The spare is left in both histories, and a stalled leader's upload must still be used up by something. |
+| A note before the request, or a receipt after it | The first is there in both histories, and the second in neither. |
+| Ask whenever another leader's upload has gone | It loses nothing, but stopped 2 of 11 plain kills. We did not repeat that run. |
+
+So "impossible" is too strong by itself: asking, versions or a reader that acknowledges would each close the gap, at the price of one of those three conditions. The loss needs an abort of just that upload while its leader is down, since a sweep takes the witness too.
+Amazon's S3 was not tried. The guarantees assume that nothing deletes a recent upload, and now say what follows if something does.
+
+## A record that is too large for its topic
+
+The same model checked this. **It is a limit, and breaks no promise,** but the reason that was given covers only a record that has committed.
+
+Such a record can't be dropped or passed by those behind it, since the topic is promised each record once. Kafka refuses it, and consumers would not understand it in pieces. Only waiting is left.
+
+A task could refuse it before the commit, and [that was built once](bugs/record-too-large-for-its-topic-blocks-the-output.md). No such check can be complete, since the broker measures the compressed batch, against a limit that may be lowered after the commit. So it would make the stop rarer, and would turn a record that a raised limit delivers into a crash or a dead letter. That is a choice, and we agree with it.
+
+The argument rests on the stop being curable, which the case does not show. We ran it with a record of 4 MB, which is also above the Kafka client's default limit of 1 MB, and a topic that took 10 KB. `status` named `max.message.bytes`. Once that was raised, all three records arrived once and in order, with no command to Reprise.
