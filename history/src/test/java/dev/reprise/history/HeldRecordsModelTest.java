@@ -204,6 +204,10 @@ class HeldRecordsModelTest {
       assertThat(UpgradeCheck.refusal(plan, held, inputs, plan, inputs, List.of())).isNull();
       assertThat(UpgradeCheck.refusal(plan, held, inputs, plan, ordered, List.of()))
           .startsWith("meter holds records");
+      var others = plan.operators().stream().filter(it -> !it.name().equals("meter")).toList();
+      var without = new Plan(plan.keyGroups(), others);
+      assertThat(UpgradeCheck.refusal(plan, held, inputs, without, inputs, List.of("meter")))
+          .startsWith("meter holds records");
       run.commitToTheEnd().stop();
 
       for (String time : List.of("20000", "20001")) {

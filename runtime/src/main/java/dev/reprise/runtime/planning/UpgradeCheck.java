@@ -147,10 +147,9 @@ public final class UpgradeCheck {
         return "%s can't begin spreading in the upgrade that gives it another input, since late records of its hot keys could be lost. Add the input first, and spreading in a later upgrade"
             .formatted(name);
       }
-      if (after != null
-          && snapshots.stream().anyMatch(it -> it.operator().equals(name) && it.holdsRecords())
-          && !Holding.fits(before, plan, reads)) {
-        return "%s holds records that wait for its timers, so its input's type and any state that expires can't change now, nor can the pipeline gain a table, an order of inputs or another kind of input. Let it run until those timers have fired, and try again"
+      if (snapshots.stream().anyMatch(it -> it.operator().equals(name) && it.holdsRecords())
+          && (after == null || !Holding.fits(before, plan, reads))) {
+        return "%s holds records that wait for its timers, so it can't be dropped now, its input's type and any state that expires can't change, nor can the pipeline gain a table, an order of inputs or another kind of input. Let it run until those timers have fired, and try again"
             .formatted(name);
       }
       try {
