@@ -40,6 +40,6 @@ Only the last was built.
 
 ## What it lacks
 
-- The barrier still waits where a promise needs all earlier records before it: in scripts, with broadcast tables, ordered inputs or a connector that may have transactions, and before outputs whose keys several tasks write. It also waits in an operator with clock timers, and behind 8 MiB.
+- The barrier still waits where a promise needs all earlier records before it: in scripts, with broadcast tables, ordered inputs or a connector that may have transactions, and before outputs with a key. It also waits in an operator with clock timers, and behind 8 MiB.
 - A trial can't start among held records within an attempt, or pass a restart among them if its code would have sent others. It says so.
 - A chain can't judge a fix that changes what a holding operator is sent, and does not follow a held record back over a restart. It says so.

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
+import dev.reprise.api.Format;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.Windows;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.incident.Recording;
 import dev.reprise.incident.audit.Auditor;
 import dev.reprise.incident.trace.Lineage;
@@ -88,7 +90,11 @@ class HeldRecordsModelTest {
                       state.wakeAt(state.time() + period);
                     }
                   });
-      seen.writeTo("posted");
+      seen.writeTo(
+          "posted",
+          shape.equals("keyed")
+              ? Format.<String>envelope(Format.json(), (_, envelope) -> envelope.key("all"))
+              : Format.json());
       seen.map(String.class, _ -> UUID.randomUUID().toString()).writeTo("large");
       if (shape.contains("window")) {
         seen.keyBy(_ -> "all")
@@ -208,6 +214,12 @@ class HeldRecordsModelTest {
       var without = new Plan(plan.keyGroups(), others);
       assertThat(UpgradeCheck.refusal(plan, held, inputs, without, inputs, List.of("meter")))
           .startsWith("meter holds records");
+      Plan windowed =
+          Dataflow.of(new Meters(), Map.of("shape", "window", "nanos", "0"))
+              .plan(2, Map.of())
+              .withKeyGroupsOf(plan);
+      assertThat(UpgradeCheck.refusal(plan, held, inputs, windowed, inputs, List.of()))
+          .startsWith("meter holds records");
       run.commitToTheEnd().stop();
 
       for (String time : List.of("20000", "20001")) {
@@ -220,6 +232,20 @@ class HeldRecordsModelTest {
         assertThatThrownBy(() -> Recording.linesOfOwnEvents(chain, null, fix))
             .isInstanceOf(CannotVerify.class)
             .hasMessageContaining("held records");
+      }
+    }
+  }
+
+  @Test
+  void nothingIsHeldBeforeAnOutputWhoseKeysARescaleWouldShare() throws Exception {
+    shape = "keyed";
+    Files.write(
+        Files.createDirectory(dir.resolve("readings")).resolve("a"),
+        List.of(line("k0", 0, 1), line("k0", 20_000, 2)));
+    random = new SplittableRandom(0);
+    try (var run = start("slow", 1, slow())) {
+      while (!hasEnded(run)) {
+        assertThat(holds(run.commitAfter(0))).isFalse();
       }
     }
   }

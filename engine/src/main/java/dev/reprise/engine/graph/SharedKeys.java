@@ -9,6 +9,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,19 @@ public record SharedKeys(Set<String> outputs, Set<String> operators) {
 
   /** {@code wanted} chooses among the outputs. */
   public static SharedKeys of(Dataflow code, Plan plan, Predicate<String> wanted) {
+    return where(
+        code,
+        plan,
+        (writer, output) -> wanted.test(output) && !hasOneTaskAKey(code, plan, writer, output));
+  }
+
+  /** All that a rescale could make shared. */
+  public static SharedKeys atAnyParallelism(Dataflow code, Plan plan) {
+    return where(code, plan, (_, _) -> true);
+  }
+
+  private static SharedKeys where(
+      Dataflow code, Plan plan, BiPredicate<Plan.Operator, String> shares) {
     Set<String> outputs = new HashSet<>();
     Set<String> operators = new HashSet<>();
     for (Plan.Operator operator : plan.operators().reversed()) {
@@ -39,10 +53,7 @@ public record SharedKeys(Set<String> outputs, Set<String> operators) {
         OutputRows rows = operator.ports().get(sink.port()).rows();
         boolean keyed =
             sink.format() instanceof Format.Enveloped || (rows != null && !rows.key().isEmpty());
-        if (keyed
-            && wanted.test(output)
-            && !code.onlyAppendsTo(output)
-            && !hasOneTaskAKey(code, plan, operator, output)) {
+        if (keyed && !code.onlyAppendsTo(output) && shares.test(operator, output)) {
           outputs.add(output);
           needed = true;
         }

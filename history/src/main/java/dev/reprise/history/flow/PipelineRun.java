@@ -472,7 +472,10 @@ public final class PipelineRun implements Closeable {
     Plan.Operator recorded = requireNonNull(wiring).recorded(operator);
     return recorded == null
         || Holding.fits(
-            recorded, requireNonNull(wiring).is, capture.version().submission().inputs());
+            capture.plan(),
+            recorded,
+            requireNonNull(wiring).is,
+            capture.version().submission().inputs());
   }
 
   /** Within an attempt, no log says what the senders of held records had said before them. */

@@ -8,6 +8,7 @@ import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The records that a task has been sent and has yet to handle, as a barrier passes them.
@@ -19,14 +20,23 @@ public record Holding(List<HeldRecord> records, List<Integer> channels) {
 
   /**
    * Whether another version of a pipeline can take over the records that an operator holds. A
-   * change to state that expires goes by the watermark after them, and so must wait.
+   * change to state that expires goes by the watermark after them, and so must wait. So must a new
+   * output, which might need their reading positions.
    */
-  public static boolean fits(Plan.Operator holder, Plan plan, Map<String, String> inputs) {
+  public static boolean fits(
+      Plan was, Plan.Operator holder, Plan plan, Map<String, String> inputs) {
     Plan.Operator heir = plan.operator(holder.name());
     boolean expires = Math.min(Lifetimes.of(holder), Lifetimes.of(heir)) != Long.MAX_VALUE;
     return holder.inputSchema().equals(heir.inputSchema())
         && (!expires || Objects.equals(holder.stateSchema(), heir.stateSchema()))
-        && suits(plan, inputs);
+        && suits(plan, inputs)
+        && outputsFrom(heir, plan).allMatch(outputsFrom(holder, was).toList()::contains);
+  }
+
+  private static Stream<String> outputsFrom(Plan.Operator operator, Plan plan) {
+    return operator.ports().stream()
+        .flatMap(it ->
+            it.sink() ? Stream.of(it.target()) : outputsFrom(plan.operator(it.target()), plan));
   }
 
   /**

@@ -96,7 +96,7 @@ public final class KeyedDriver {
             && !forwardedTo
             && clockTimers == null
             && !Scripted.class.isAssignableFrom(dataflow.definedBy())
-            && !SharedKeys.of(dataflow, plan, _ -> true).operators().contains(operator.name());
+            && !SharedKeys.atAnyParallelism(dataflow, plan).operators().contains(operator.name());
     this.stamping = operator.parallelism() == 1;
     this.task = task;
     this.clockTimers = clockTimers;
@@ -200,8 +200,8 @@ public final class KeyedDriver {
 
   /**
    * Whether the operator's records can wait for timers, and can be stored by their keys alone. A
-   * script's operators must be settled at each barrier. Where several tasks write one key, a later
-   * epoch's row wins, whichever was read first.
+   * script's operators must be settled at each barrier. Held records have no reading positions,
+   * which would be needed wherever several tasks write one key, now or after a rescale.
    */
   public boolean canHold() {
     return canHold;
