@@ -16,7 +16,12 @@ CREATE TABLE orders (k INT, ms BIGINT, $TIME) $(folder orders json);
 CREATE TABLE o (k INT, v INT) $(folder out json);
 INSERT INTO o SELECT o.k, r.v FROM orders o LEFT JOIN rates FOR SYSTEM_TIME AS OF o.ts r ON o.k = r.k;
 SQL
-run sql p.sql
+if ! timeout 120 "$R" sql p.sql >log 2>&1; then
+  grep -q "files of rates do not sort by time" log || broken "reprise sql: $(cat log)"
+  triggered || wrong "it stops though the files are in order"
+  [ -z "$(shown out)" ] || wrong "it stops, but has written $(shown out)"
+  right "it stops, and says what to change"
+fi
 found=$(shown out | jq .v)
 [ "$found" = null ] && right "the order finds no rate"
 wrong "the order finds the deleted rate $found"

@@ -344,9 +344,14 @@ final class Translator implements Translation {
         .withRoles(upserts.roles(), null);
   }
 
+  @Override
+  public RowFlow withOrigins(PlanStep.Scan scan) {
+    return requireNonNull(readers.get(scan.table())).reader.scanWithOrigins(scan);
+  }
+
   private RowFlow acrossFolders(PlanStep.Normalize step, PlanStep.Scan scan, boolean upserts) {
     RowFlow plain = translate(scan);
-    RowFlow changes = requireNonNull(readers.get(scan.table())).reader.scanWithOrigins(scan);
+    RowFlow changes = withOrigins(scan);
     List<JavaValue> values = changes.row().values("r");
     int columns = scan.fields().size();
     String name = operator("latest", "each key's row");

@@ -2,6 +2,7 @@ package dev.reprise.sql.compile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Message;
 import dev.reprise.junit.TestPipeline;
@@ -14,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +106,67 @@ class TemporalJoinsModelTest {
 
   private static String json(int k, Rate rate) {
     return "{\"k\":%d,\"v\":%d,\"ms\":%d}".formatted(k, rate.v, rate.ms);
+  }
+
+  /**
+   * File 0 makes a rate, 1 deletes it, 2 makes another key's, and 3 makes the first again. They are
+   * read in the given order, with the orders' rows at each place among them.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "0123, ts, true",
+    "0132, ts, true",
+    "1023, ts, false",
+    "0213, ts, false",
+    "0312, ts, false",
+    "1023, sent, true",
+    "3210, sent, true"
+  })
+  void aFolderGivesTheRightRowsOrStops(String order, String time, boolean answers) {
+    SqlScript script =
+        SqlScript.of(
+            """
+            CREATE TABLE orders (k INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts)
+              WITH ('connector' = 'url', 'url' = 'own://orders', 'format' = 'json');
+            CREATE TABLE rates (k INT PRIMARY KEY NOT ENFORCED, v INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3),
+                sent TIMESTAMP_LTZ(3) METADATA FROM 'ingestion-timestamp',
+                WATERMARK FOR %1$s AS %1$s - INTERVAL '1' HOUR)
+              WITH ('connector' = 'filesystem', 'path' = 'rates', 'format' = 'debezium-json');
+            SELECT o.ms, r.v FROM orders o LEFT JOIN rates FOR SYSTEM_TIME AS OF o.ts r ON o.k = r.k
+            """
+                .formatted(time));
+    String created = "{\"op\":\"c\",\"after\":%s,\"ts_ms\":%d}";
+    List<String> files =
+        List.of(
+            created.formatted(json(1, new Rate(5, 10)), 10),
+            "{\"op\":\"d\",\"before\":%s,\"ts_ms\":20}".formatted(json(1, new Rate(5, 10))),
+            created.formatted(json(2, new Rate(6, 30)), 30),
+            created.formatted(json(1, new Rate(7, 40)), 40));
+    for (int place = 0; place < files.size(); place++) {
+      int ordersAt = place;
+      Supplier<List<String>> results =
+          () -> {
+            try (var test = TestPipeline.of(script).partitions("rates", files.size())) {
+              for (int i = 0; i < files.size(); i++) {
+                if (i == ordersAt) {
+                  for (int ms : List.of(10, 25, 45)) {
+                    test.sendLines("orders", "{\"k\":1,\"ms\":%d}".formatted(ms));
+                  }
+                }
+                var line = Message.of(files.get(order.charAt(i) - '0').getBytes(UTF_8));
+                test.send("rates", i, List.of(line)).run();
+              }
+              return test.finish().lines("result");
+            }
+          };
+      if (answers) {
+        assertThat(results.get()).containsExactly("+I[10, 5]", "+I[25, null]", "+I[45, 7]");
+      } else {
+        assertThatThrownBy(results::get)
+            .hasStackTraceContaining("the files of rates do not sort by time")
+            .hasStackTraceContaining("METADATA FROM 'ingestion-timestamp'");
+      }
+    }
   }
 
   @Test

@@ -50,6 +50,12 @@ public interface Translation {
   RowFlow upserts(PlanStep step, Set<Integer> key);
 
   /**
+   * The changes of a folder's scan, which must have been translated, with three more columns: the
+   * file, the time and the row of {@code FolderChanges.Origin}.
+   */
+  RowFlow withOrigins(PlanStep.Scan scan);
+
+  /**
    * Names an operator of the step that is being translated, and returns the name as a literal.
    *
    * @param kind a word for its name, such as {@code group}

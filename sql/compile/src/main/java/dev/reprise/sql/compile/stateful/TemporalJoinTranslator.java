@@ -62,6 +62,9 @@ final class TemporalJoinTranslator {
     String name =
         t.operator(
             "join", "each key's latest version, and the rows that are ahead of the watermark");
+    if (dating != null) {
+      dating.requireFileOrder(t);
+    }
     RowFlow right =
         dating == null
             ? all
