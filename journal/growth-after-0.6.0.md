@@ -1,0 +1,81 @@
+# Growth after 0.6.0
+
+## The first landing
+
+It ends most of 0.6.0's known losses and wrong answers, by one rule for each family. No speed work was done. The simulations of moves and of uploads were not begun, and [the library for Flink's functions](hosting-flink-functions.md) is only a patch.
+
+### What is open
+
+@@OPEN
+
+### The rules
+
+| Family | Decision | Deleted | Kept for what is stored | Model test, and its result on the old code |
+|---|---|---|---|---|
+| A key that several tasks write | [Reading positions](reading-positions.md) | `RespeltEpoch`, `RowOrigins` | Nothing | `SharedKeysModelTest`: 7 of 8 seeds fail |
+| Respelt keys | [Spellings](spellings.md) | `mergesSpellings`, `mayRespellKeys`, both `KeySpellings`, `OutputKey.folded` | `keyHashes`, behind an adapter | `RandomSpellingsTest`: 13 of 20 fail |
+| Going back | [One committed epoch](going-back.md) | `OpenRewind`, `InheritedEpochs`, `KeyedPlace.Undoing`, `TableRewind.run`, `Upgrader.stepBack` | The settling of 0.6.0's notes at the raise | `GoingBackModelTest`: 7 of 8 fail. The simulation's scenario does not compile there. |
+| SQL's expiry | [Deadlines travel with rows](sql-expiry.md) | `DistinctRepeats`, `DistinctSides`, both `resends`, the weight of 0, the second flows | A join's old lists, and keys with only a timer | `RandomExpiryTest`: 17 of 38 fail |
+| Changes in folders, and temporal joins | [Times in a temporal join](times-in-a-temporal-join.md) | `prevailing`, `follows`, `precedes`, `lacks_start` | `FolderChanges.takeFrom060` | `FolderChangesModelTest`: 7 of 7 fail. `TemporalJoinsModelTest`: 5 of 5. |
+| SQL's values | [Plan versions](plan-versions.md) | `CsvMender.FIGURE`, `givesValue`, the exemption in `textColumnsBeyond` | `OverflowGuard.SILENT`, for plan version 1 | `OverflowsTest`: 15 of 16 fail |
+| Followed files | A file in doubt waits and asks | `SlowRenames`, the wait of 5 s, `Arrivals.mayHaveGrown` | `Feed.EITHER`, for a stored `repeats=new` | `FeedModelTest`: 16 of 24 fail. Its logs were not run there. |
+| Broadcast tables | Readers' inputs wait | Nothing | `Rule.TABLE_WAIT` | `TableWaitTest`: 11 of 14 fail with the rule off |
+@@TIMERS
+The rules did not shrink the product. @@LINES `Upgrader` went from 894 lines to 182, beside five new classes. The manual has about 93,000 words, as before.
+
+The models for shared keys, going back and held records were written after their rules, and going back was not put in the simulation first.
+
+**Cases that pass by a stop, a refusal or a question.** These are rows 2, 7, 8, 10, 17, 19, 21 and 22 of 0.6.0's known issues, the overflow, the second migration, and three of `ChangeStreamsTest`'s histories. The plan prescribes each.
+Four stops are new and were not prescribed: a CSV header with its columns in other places, a deletion that a trigger's trial can't place, change capture through a pooler that shares sessions, and a rotated log's archive with unread lines.
+The cases of a rotated log's late line and of a touched file pass only with `repeats=rotated`, so they were closed by the prescribed break. With `repeats=new` a new pipeline names the file or asks.
+
+**Where we left the report.**
+
+- A deletion in a temporal join is dated by an operator, and not by `SourceTask`, since a bundle of some lines would replay differently.
+- A row still waits if a version of exactly its time could come. Flink releases it, but the result would then depend on the merge.
+- A user's aggregate of no rows, the order of `part-9` and `part-10`, and most of the temporal join's fixes need plan version 2.
+- A backlog's replaced column is compared by casting both ways, since no stored script tells its input its types.
+
+### Testers
+
+All were models that had not written the code. Each had about 30 minutes, and then mended its own finds. **Nobody has tested those mends.**
+
+| Family | Finds | Of class A | Mended |
+|---|---|---|---|
+| The core and the tools | 8 | 2 | All but a part of one |
+| Followed files | 5 | 2 | 3 |
+| SQL's values | 6 | 3 | All |
+| Expiry and change streams | 6 | 3 | 5 |
+| Shared keys and PostgreSQL | 7 | 2 | 5 |
+| Going back | 7 | 5 | 6 |
+@@TESTERS
+Most finds were caused by this landing's own fixes, as in the last round. The tester of files also checked the arguments for [the aborted upload and the oversized record](limits-of-the-design.md), which hold.
+
+Two of that tester's mends were left out, and are in `paths`. One stops a feed with `repeats=new` at a quick rename on S3. It also stopped feeds that kept to their declaration, and needed a weaker model test. The other names a held input in `status`, and its test did not work.
+
+One commit switched `-Werror` off by mistake, for 65 minutes. The first whole run of the tests therefore passed seven warnings. It is on again.
+
+### Runs
+
+| Check | Commit | Result |
+|---|---|---|
+| `bugs/run answers stalls`, with and without `CONTROL=1` | e33f10c3c | 22 of 22, both ways |
+| `bugs/run starred` | e33f10c3c | 76 of 76 |
+| 0.6.0's known issues of classes A and C | e33f10c3c | All are right but rows 15, 18 and 24. |
+| `bugs/run earlier`, stopped after 419 of 540 | 02e36e5b | Nine were not right. Four lacked Prometheus. Five fail on 0.6.0 too, and two of those have been mended since. |
+| `everyday/repair-borrows-what-try-refuses.sh` | e33f10c3c | It can't set itself up, since its fix writes a file during `repair`. A copy with `--allow-io` is right. No independent model has checked that. |
+| `faults/run --round 0,1 --no-trace` | cb66354b8 | Every promise held, with 44 faults. The other 22 rounds and the traced one were not run. |
+| `bench/run --nodes 3 --store minio --kill-after 5s --epoch 2s --audit --scans 20000000 --cores 6` | 16ee27e89 | The output was right, the audit identical, and there was no gap. |
+| `faults/rolling/run` | 16ee27e89 | @@ROLLING |
+| `.ci/run`, on eight cores for its first half | 340816af | Three tests failed, and each was mended. `try` threw on a keyed table, a witness asked a large map for its keys, and the oracle expected uncut times. |
+
+Pipelines and scripts of 0.6.0 were carried on and upgraded on real nodes for every family, once each.
+
+### Checks that fell short
+
+- Most new tests with threads or processes were run one to nine times, and not ten.
+- Many single tests were written with their fixes, and never seen to fail.
+- Most of the existing tests that were replaced were reviewed by a tester. Those of going back, `AuthenticationTest`, `SideEffectsIT` and the last replacement in `PostgresSinkTest` were not.
+- `faults/run pressure`, Kafka's faults and the check of promises were not run. The simulation has no broadcast tables, so it does not cover their waits.
+- No cost was timed on a quiet machine. Rough figures are in each decision's file: 6 to 15% more CPU for an output whose keys several tasks may write, 8% for a join with a lifetime, and 1.4 times for a `citext` key.
+- `duplicates` lists 95 pairs, led by the copying constructors of `TaskSnapshot` and `Run`. None was mended.
