@@ -6,7 +6,14 @@ It ends most of 0.6.0's known losses and wrong answers, by one rule for each fam
 
 ### What is open
 
-@@OPEN
+Worst first. The [known issues](../docs/troubleshooting/known-issues.md) describe each.
+
+1. A fork keeps the keys that a sibling sent at least once. Release 0.6.0 has that too.
+2. Three wrong answers were found by reading, and have no case: an upgrade that gives an output its first keys among held records, a deletion under a trigger that makes keys of other columns, and a rotated log's archive that is damaged or oddly named.
+3. Under `repeats=new`, a new pipeline reads a renamed S3 object again. That follows from the declaration, but 0.6.0 stopped at a quick rename, and a tester counted it as class A.
+4. Scripts that stay at plan version 1 keep the wrong answers that `status` lists, and several kinds can't move to version 2 with their state.
+5. Of 30 random scripts with a lifetime that were upgraded from 0.6.0, three still differ from a run without expiry. In 0.6.0 an equal row did not renew a top-N, as its manual said, and it fails the same seeds alone.
+6. `SUM(n) * 100` stops at a passing overflow. Slow timers still hold an epoch in scripts and before keyed outputs, and results that hold a calendar still take quadratic time.
 
 ### The rules
 
@@ -20,13 +27,15 @@ It ends most of 0.6.0's known losses and wrong answers, by one rule for each fam
 | SQL's values | [Plan versions](plan-versions.md) | `CsvMender.FIGURE`, `givesValue`, the exemption in `textColumnsBeyond` | `OverflowGuard.SILENT`, for plan version 1 | `OverflowsTest`: 15 of 16 fail |
 | Followed files | A file in doubt waits and asks | `SlowRenames`, the wait of 5 s, `Arrivals.mayHaveGrown` | `Feed.EITHER`, for a stored `repeats=new` | `FeedModelTest`: 16 of 24 fail. Its logs were not run there. |
 | Broadcast tables | Readers' inputs wait | Nothing | `Rule.TABLE_WAIT` | `TableWaitTest`: 11 of 14 fail with the rule off |
-@@TIMERS
-The rules did not shrink the product. @@LINES `Upgrader` went from 894 lines to 182, beside five new classes. The manual has about 93,000 words, as before.
+| Timers that hold an epoch | [Records are held over a barrier](records-held-over-a-barrier.md) | Nothing | `Rule.HELD_RECORDS` | `HeldRecordsModelTest` does not compile there |
+| The tools | Replays are [confined](bugs/replays-repeat-side-effects.md), bundles get [other seeds](bugs/a-keys-bundle-reveals-other-uuids.md), and [files are closed](bugs/any-user-reads-a-store.md) | Nothing | Nothing | None |
+
+The rules did not shrink the product. Its code gained about 16,200 lines and lost 4,700, and its tests gained 7,500 and lost 300. `Upgrader` went from 894 lines to 182, beside five new classes. The manual has about 93,000 words, as before.
 
 The models for shared keys, going back and held records were written after their rules, and going back was not put in the simulation first.
 
 **Cases that pass by a stop, a refusal or a question.** These are rows 2, 7, 8, 10, 17, 19, 21 and 22 of 0.6.0's known issues, the overflow, the second migration, and three of `ChangeStreamsTest`'s histories. The plan prescribes each.
-Four stops are new and were not prescribed: a CSV header with its columns in other places, a deletion that a trigger's trial can't place, change capture through a pooler that shares sessions, and a rotated log's archive with unread lines.
+Five stops are new and were not prescribed: a CSV header with its columns in other places, a deletion that a trigger's trial can't place, change capture through a pooler that shares sessions, a rotated log's archive with unread lines, and a temporal join whose folder gives a deletion out of order. Held records add refusals of their own to `upgrade`, `try` and `repair`.
 The cases of a rotated log's late line and of a touched file pass only with `repeats=rotated`, so they were closed by the prescribed break. With `repeats=new` a new pipeline names the file or asks.
 
 **Where we left the report.**
@@ -45,15 +54,16 @@ All were models that had not written the code. Each had about 30 minutes, and th
 | The core and the tools | 8 | 2 | All but a part of one |
 | Followed files | 5 | 2 | 3 |
 | SQL's values | 6 | 3 | All |
-| Expiry and change streams | 6 | 3 | 5 |
+| Expiry and change streams | 6 | 3 | 5, and one by a stop |
 | Shared keys and PostgreSQL | 7 | 2 | 5 |
 | Going back | 7 | 5 | 6 |
-@@TESTERS
+| Held records, for 20 minutes | 2 | 2 | Both |
+
 Most finds were caused by this landing's own fixes, as in the last round. The tester of files also checked the arguments for [the aborted upload and the oversized record](limits-of-the-design.md), which hold.
 
 Two of that tester's mends were left out, and are in `paths`. One stops a feed with `repeats=new` at a quick rename on S3. It also stopped feeds that kept to their declaration, and needed a weaker model test. The other names a held input in `status`, and its test did not work.
 
-One commit switched `-Werror` off by mistake, for 65 minutes. The first whole run of the tests therefore passed seven warnings. It is on again.
+One commit switched `-Werror` off by mistake, for about an hour. The first whole run of the tests therefore passed seven warnings. It is on again.
 
 ### Runs
 
@@ -66,7 +76,7 @@ One commit switched `-Werror` off by mistake, for 65 minutes. The first whole ru
 | `everyday/repair-borrows-what-try-refuses.sh` | e33f10c3c | It can't set itself up, since its fix writes a file during `repair`. A copy with `--allow-io` is right. No independent model has checked that. |
 | `faults/run --round 0,1 --no-trace` | cb66354b8 | Every promise held, with 44 faults. The other 22 rounds and the traced one were not run. |
 | `bench/run --nodes 3 --store minio --kill-after 5s --epoch 2s --audit --scans 20000000 --cores 6` | 16ee27e89 | The output was right, the audit identical, and there was no gap. |
-| `faults/rolling/run` | 16ee27e89 | @@ROLLING |
+| `faults/rolling/run` | 16ee27e89 | Every promise held. It rolls to a patched later release, and not from 0.6.0. |
 | `.ci/run`, on eight cores for its first half | 340816af | Three tests failed, and each was mended. `try` threw on a keyed table, a witness asked a large map for its keys, and the oracle expected uncut times. |
 
 Pipelines and scripts of 0.6.0 were carried on and upgraded on real nodes for every family, once each.
