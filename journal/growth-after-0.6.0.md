@@ -13,7 +13,8 @@ Worst first. The [known issues](../docs/troubleshooting/known-issues.md) describ
 3. Under `repeats=new`, a new pipeline reads a renamed S3 object again. That follows from the declaration, but 0.6.0 stopped at a quick rename, and a tester counted it as class A.
 4. Scripts that stay at plan version 1 keep the wrong answers that `status` lists, and several kinds can't move to version 2 with their state.
 5. Of 30 random scripts with a lifetime that were upgraded from 0.6.0, three still differ from a run without expiry. In 0.6.0 an equal row did not renew a top-N, as its manual said, and it fails the same seeds alone.
-6. `SUM(n) * 100` stops at a passing overflow. Slow timers still hold an epoch in scripts and before keyed outputs, and results that hold a calendar still take quadratic time.
+6. In a temporal join over a folder, changes with no `ts_ms`, or with the same one, still go by the names of their files.
+7. `SUM(n) * 100` stops at a passing overflow. Slow timers still hold an epoch in scripts and before keyed outputs, and results that hold a calendar still take quadratic time.
 
 ### The rules
 

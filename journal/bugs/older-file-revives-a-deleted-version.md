@@ -1,6 +1,6 @@
 # An older file revived a deleted version
 
-**Found by** a model that tested temporal joins on folders with shuffled names. The case was `older-file-revives-a-deleted-version.sh`.
+**Found by** a model that tested temporal joins on folders with shuffled names.
 
 **How it shows.** A temporal join gives a row a version that had been deleted, or none where there was one. The table is a folder of changes whose names do not sort by time, such as `part-9` and `part-10`, and its watermark is on one of its own columns.
 
