@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * What one output's place remembers of a pipeline's family, as a command finds it.
  *
  * @param writers the pipelines whose marks a connector has there
- * @param stamps what those marks say. A command of release 0.6.0 sends none
+ * @param stamps what those marks say, or the notes in an at-least-once place. A command of release
+ *     0.6.0 sends none
  * @param foreign the footprints that the store did not commit
  * @param doubt why the place may have been used although it shows no sign of that, or null
  * @param failed whether it may have marks that could not be read
@@ -146,9 +147,14 @@ record PlaceSurvey(
     }
     var ofFamily = new MarkSurvey(submission.name(), place.code, place.output, place.url, family);
     if (url.atOnce()) {
-      var lost = Footprint.foreign(store, history, notedCommits(reader, ofFamily));
+      List<Footprint> notes = notedCommits(reader, ofFamily);
       return new PlaceSurvey(
-          place, List.of(), null, lost, "at-least-once output leaves no marks", false);
+          place,
+          List.of(),
+          notes.stream().map(Footprint::stamp).toList(),
+          Footprint.foreign(store, history, notes),
+          "at-least-once output leaves no marks",
+          false);
     }
     List<Footprint> marks = reader.marks(ofFamily);
     var last =

@@ -225,6 +225,20 @@ class GoingBackModelTest {
     arrive();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForkTakesBackWhatASiblingSentAtLeastOnce(boolean hasFolder) throws Exception {
+    random = new Random(1);
+    folderToo = hasFolder;
+    submit("?delivery=at-least-once");
+    var _ = runAndCancelAFork();
+    pipeline = "p";
+    skips = 1; // It skips every row, and so overwrites none of its sibling's.
+    fork(change(0, true), TableChoice.USUAL);
+    settle();
+    arrive();
+  }
+
   /** The command that makes q of p returns once the table is unlocked. */
   private FutureTask<?> forkIntoALockedTable() throws Exception {
     random = new Random(1);
