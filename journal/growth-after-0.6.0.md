@@ -8,12 +8,13 @@ It ends most of 0.6.0's known losses and wrong answers, by one rule for each fam
 
 Worst first. The [known issues](../docs/troubleshooting/known-issues.md) describe each.
 
-1. Three wrong answers were found by reading, and have no case: an upgrade that gives an output its first keys among held records, a deletion under a trigger that makes keys of other columns, and a rotated log's archive that is damaged or oddly named.
-2. Under `repeats=new`, a new pipeline reads a renamed S3 object again. That follows from the declaration, but 0.6.0 stopped at a quick rename, and a tester counted it as class A.
-3. Scripts that stay at plan version 1 keep the wrong answers that `status` lists, and several kinds can't move to version 2 with their state.
-4. Of 30 random scripts with a lifetime that were upgraded from 0.6.0, three still differ from a run without expiry. In 0.6.0 an equal row did not renew a top-N, as its manual said, and it fails the same seeds alone.
-5. In a temporal join over a folder, changes with no `ts_ms`, or with the same one, still go by the names of their files.
-6. `SUM(n) * 100` stops at a passing overflow. Slow timers still hold an epoch in scripts and before keyed outputs, and results that hold a calendar still take quadratic time.
+1. A fork keeps the keys that a sibling sent at least once, unless that sibling followed a folder and so left a note. Release 0.6.0 has that too. The case that a tester wrote is right now, and the rest has none.
+2. Three wrong answers were found by reading, and have no case: an upgrade that gives an output its first keys among held records, a deletion under a trigger that makes keys of other columns, and a rotated log's archive that is damaged or oddly named.
+3. Under `repeats=new`, a new pipeline reads a renamed S3 object again. That follows from the declaration, but 0.6.0 stopped at a quick rename, and a tester counted it as class A.
+4. Scripts that stay at plan version 1 keep the wrong answers that `status` lists, and several kinds can't move to version 2 with their state.
+5. Of 30 random scripts with a lifetime that were upgraded from 0.6.0, three still differ from a run without expiry. In 0.6.0 an equal row did not renew a top-N, as its manual said, and it fails the same seeds alone.
+6. In a temporal join over a folder, changes with no `ts_ms`, or with the same one, still go by the names of their files.
+7. `SUM(n) * 100` stops at a passing overflow. Slow timers still hold an epoch in scripts and before keyed outputs, and results that hold a calendar still take quadratic time.
 
 ### The rules
 
@@ -56,7 +57,7 @@ All were models that had not written the code. Each had about 30 minutes, and th
 | SQL's values | 6 | 3 | All |
 | Expiry and change streams | 6 | 3 | 5, and one by a stop |
 | Shared keys and PostgreSQL | 7 | 2 | 5 |
-| Going back | 7 | 5 | All |
+| Going back | 7 | 5 | 6, and one in part |
 | Held records, for 20 minutes | 2 | 2 | Both |
 
 Most finds were caused by this landing's own fixes, as in the last round. The tester of files also checked the arguments for [the aborted upload and the oversized record](limits-of-the-design.md), which hold.
