@@ -4,7 +4,6 @@ import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
 import dev.reprise.runtime.Assignment;
-import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -149,13 +148,16 @@ public interface Environment {
    * for it are accepted. The control plane starts it and closes it, and may have several attempts
    * of one pipeline being prepared at once. {@code failed} may also follow {@code ready}.
    *
-   * @param nodeOfTask where each task runs, by id
+   * @param nodes those of the attempt, with this one, by seat. A seat stands for one node's stay in
+   *     the attempt, and is never used again
+   * @param places the seat of each task, by id
    * @param failed also runs after {@code ready}, if batches to or from another node may be lost
    */
   void deploy(
       Assignment assignment,
-      List<Member> nodeOfTask,
+      Map<Integer, Member> nodes,
+      List<Integer> places,
       Consumer<Report> reports,
-      Consumer<Deployment> ready,
+      Consumer<NodeShare> ready,
       Consumer<Exception> failed);
 }

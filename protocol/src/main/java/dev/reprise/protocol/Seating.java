@@ -1,6 +1,9 @@
 package dev.reprise.protocol;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Which node runs each task of an attempt.
@@ -9,6 +12,11 @@ import java.util.List;
  * @param places each task's place among them, by its id
  */
 public record Seating(List<Member> nodes, List<Integer> places) {
+  /** The nodes by their places. */
+  public Map<Integer, Member> bySeat() {
+    return IntStream.range(0, nodes.size()).boxed().collect(Collectors.toMap(it -> it, nodes::get));
+  }
+
   /** The node of each task, by id. */
   public List<Member> nodeOfTask() {
     return places.stream().map(nodes::get).toList();

@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 
 /** A node's running share of an attempt. No method blocks. */
@@ -13,6 +14,12 @@ public interface Deployment extends AutoCloseable {
 
   /** The epochs before this one have committed. */
   void committedBefore(long epoch);
+
+  /**
+   * Opens the tasks that came here at the barrier of an epoch, which has committed with these
+   * {@link NeededSnapshots}. It may be repeated until {@link Report.TookOver} comes.
+   */
+  void takeOver(long epoch, List<TaskSnapshot> snapshots);
 
   /** The logs that have not landed. The result keeps nothing else of this deployment alive. */
   AttemptLogs logs();

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Chooses the snapshots from which one node's tasks start just as they would from all. */
-final class NeededSnapshots {
+public final class NeededSnapshots {
   private NeededSnapshots() {}
 
   /**
@@ -22,7 +22,7 @@ final class NeededSnapshots {
    * watermarks, and whether it is drained. A source needs all, since its partitions may have been
    * any task's.
    */
-  static List<TaskSnapshot> of(Set<Integer> tasks, Plan plan, List<TaskSnapshot> all) {
+  public static List<TaskSnapshot> of(Set<Integer> tasks, Plan plan, List<TaskSnapshot> all) {
     List<TaskSnapshot> lean = Runs.neededBy(tasks, plan, all);
     Set<TaskSnapshot> extremes = Collections.newSetFromMap(new IdentityHashMap<>());
     for (var alike : lean.stream().collect(groupingBy(TaskSnapshot::operator)).values()) {

@@ -32,6 +32,9 @@ public sealed interface Report {
   /** An input waits for the end of this epoch, so that should come soon. */
   record BarrierWanted(long epoch) implements Report {}
 
+  /** The tasks that came here at the barrier of this epoch are open. */
+  record TookOver(long epoch) implements Report {}
+
   /** Every task here has reached the end of its input and fired its timers. */
   record Drained() implements Report {}
 

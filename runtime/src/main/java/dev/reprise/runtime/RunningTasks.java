@@ -22,6 +22,7 @@ import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RunNames;
+import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.EpochPacks;
 import dev.reprise.store.upload.UploadQueue;
 import java.io.IOException;
@@ -178,6 +179,11 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     uploads.committed(); // In a backlog, a barrier is the only news of the commit before it.
     uploads.barrier();
     sources.forEach(source -> source.inject(barrier));
+  }
+
+  @Override
+  public void takeOver(long epoch, List<TaskSnapshot> snapshots) {
+    throw new UnsupportedOperationException("no task can move yet");
   }
 
   @Override

@@ -177,7 +177,8 @@ final class Workers {
     shares.put(share.pipeline, share);
     context.env.deploy(
         deploy.assignment(),
-        deploy.seating().nodeOfTask(),
+        deploy.seating().bySeat(),
+        deploy.seating().places(),
         report -> report(share, report),
         deployment -> {
           if (share.current()) {

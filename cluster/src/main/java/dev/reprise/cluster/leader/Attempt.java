@@ -661,6 +661,7 @@ final class Attempt {
           endEpochWithin(HURRIED_EPOCH_MILLIS);
         }
       }
+      case Report.TookOver _ -> {}
       case Report.Drained _ -> node.drained = true;
       case Report.Failed failed -> {
         cautiousEpochs = failed.swamped() ? Caution.EPOCHS : cautiousEpochs;

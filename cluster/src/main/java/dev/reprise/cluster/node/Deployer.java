@@ -2,11 +2,11 @@ package dev.reprise.cluster.node;
 
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.NodeShare;
 import dev.reprise.protocol.net.Exchange;
 import dev.reprise.protocol.net.Transport;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.AttemptLogs;
-import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.LocalTasks;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Rehearsal;
@@ -18,8 +18,10 @@ import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +136,7 @@ final class Deployer {
   }
 
   /** Only the control thread uses it. */
-  final class Connected implements Deployment {
+  final class Connected implements NodeShare {
     private final Assignment assignment;
     private final LocalTasks tasks;
     private final Exchange exchange;
@@ -163,6 +165,14 @@ final class Deployer {
         firstUncommitted = epoch;
         footprints.remember(assignment, epoch - 1);
       }
+    }
+
+    @Override
+    public void meet(Map<Integer, Member> nodes) {}
+
+    @Override
+    public void takeOver(long epoch, List<TaskSnapshot> snapshots) {
+      tasks.takeOver(epoch, snapshots);
     }
 
     @Override

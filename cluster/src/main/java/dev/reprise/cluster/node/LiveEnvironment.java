@@ -15,6 +15,7 @@ import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Farewell;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.NodeShare;
 import dev.reprise.protocol.Patience;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Sampling;
@@ -28,7 +29,6 @@ import dev.reprise.protocol.net.Secret;
 import dev.reprise.protocol.net.Transport;
 import dev.reprise.protocol.net.Visitor;
 import dev.reprise.runtime.Assignment;
-import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
@@ -462,10 +462,12 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   @Override
   public void deploy(
       Assignment assignment,
-      List<Member> nodeOfTask,
+      Map<Integer, Member> nodes,
+      List<Integer> places,
       Consumer<Report> reports,
-      Consumer<Deployment> ready,
+      Consumer<NodeShare> ready,
       Consumer<Exception> failed) {
+    List<Member> nodeOfTask = places.stream().map(nodes::get).toList();
     var lost = new CompletableFuture<String>();
     Consumer<Report> reportsHere = report -> control.execute(() -> reports.accept(report));
     io(

@@ -9,9 +9,9 @@ import dev.reprise.connect.sink.EarlyCopy;
 import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.data.record.Keys;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.NodeShare;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.AttemptLogs;
-import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.TaskWork;
@@ -55,7 +55,7 @@ import java.util.stream.Stream;
  * then compacts them into one that a later snapshot names first. Most of what a barrier writes goes
  * in packs.
  */
-final class ModelTasks implements Deployment {
+final class ModelTasks implements NodeShare {
   static final int PARTITIONS = 4;
 
   private static final byte[] RUN = "r".repeat(500).getBytes(UTF_8);
@@ -273,6 +273,12 @@ final class ModelTasks implements Deployment {
   private static boolean isSource(Plan.Task task) {
     return task.operator().kind() == Plan.Kind.SOURCE;
   }
+
+  @Override
+  public void meet(Map<Integer, Member> nodes) {}
+
+  @Override
+  public void takeOver(long epoch, List<TaskSnapshot> snapshots) {}
 
   @Override
   public void close() {

@@ -8,8 +8,8 @@ import dev.reprise.protocol.Checkup;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.NodeShare;
 import dev.reprise.runtime.Assignment;
-import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.Store;
@@ -21,6 +21,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -274,10 +275,12 @@ final class SimulatedNode extends Host implements Environment {
   @Override
   public void deploy(
       Assignment assignment,
-      List<Member> nodeOfTask,
+      Map<Integer, Member> nodes,
+      List<Integer> places,
       Consumer<Report> reports,
-      Consumer<Deployment> ready,
+      Consumer<NodeShare> ready,
       Consumer<Exception> failed) {
+    List<Member> nodeOfTask = places.stream().map(nodes::get).toList();
     Violation.check(
         assignment.level() <= levels.newest(),
         "no task runs at a level that its release lacks",
