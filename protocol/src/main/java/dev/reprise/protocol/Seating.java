@@ -2,6 +2,8 @@ package dev.reprise.protocol;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,5 +22,14 @@ public record Seating(List<Member> nodes, List<Integer> places) {
   /** The node of each task, by id. */
   public List<Member> nodeOfTask() {
     return places.stream().map(nodes::get).toList();
+  }
+
+  /** The ids of a node's tasks. */
+  public Set<Integer> tasksOf(Member node) {
+    int place = nodes.indexOf(node);
+    return IntStream.range(0, places.size())
+        .filter(task -> places.get(task) == place)
+        .boxed()
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -1,9 +1,7 @@
 package dev.reprise.cluster.leader;
 
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
-import static java.util.stream.Collectors.toCollection;
 
-import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.source.RenamedFiles;
 import dev.reprise.protocol.Context;
@@ -22,29 +20,21 @@ import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
-import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.QuotedRecords;
 import dev.reprise.store.manifest.RunningClock;
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's side of one attempt: it deploys the tasks, sends barriers, gathers reports and
- * watches the nodes. It writes nothing; the leader asks it what may be committed.
+ * The leader's side of one attempt: it deploys the tasks, sends barriers, and gathers reports from
+ * its {@link Crew}. It writes nothing; the leader asks it what may be committed.
  *
  * <pre>
  * DEPLOYING --all ready--&gt; RUNNING --last epoch, or a task or node failed--&gt; OVER
@@ -79,12 +69,6 @@ final class Attempt {
     }
   }
 
-  /** Above this load, each second for which live input waits takes long to work off. */
-  private static final double PRESSED_LOAD = 0.3;
-
-  /** Any attempt looks pressed for its first seconds, while its code is compiled. */
-  private static final long LONG_PRESSED_MILLIS = 12_000;
-
   /** How long an epoch lasts if an input waits for its commit. */
   private static final long HURRIED_EPOCH_MILLIS = 250;
 
@@ -95,33 +79,22 @@ final class Attempt {
   /** How long a stop waits for a last epoch to commit, before it settles for the one before. */
   private static final long STOP_MILLIS = 30_000;
 
-  private static final class Node {
-
-    boolean ready;
-    boolean drained;
-    boolean stopping;
-    int reports;
-    List<OperatorGauge> gauges = List.of();
-    @Nullable List<TaskSnapshot> checkpoint;
-  }
-
   private final Context context;
-  private final Runnable wake;
   private final long number;
   private final Version version;
   private final String pipeline;
   private final Seating seating;
-  private final Liveness liveness;
+  private final Crew crew;
   private final int level;
   private final RunningClock clock;
   private final Freezes freezes;
   final WorkMeter meter;
-  private final Map<Member, Node> nodes = new LinkedHashMap<>();
   private final PendingCaptures captures;
   private final Shedding shedding;
   private WantedLogs wanted;
   private final OutputAge age;
-  private final EpochLength length;
+  private final BarrierTimer timer;
+  private final LivePressure pressure = new LivePressure();
   private Phase phase = Phase.DEPLOYING;
   private @Nullable Outcome outcome;
 
@@ -132,15 +105,10 @@ final class Attempt {
   private @Nullable String moving;
 
   private boolean hurried;
-  private boolean pressed;
-
-  /** Rises with the time while it is pressed, and falls while it is not. */
-  private long pressedMillis;
 
   /** How many more epochs are to be short, for the tasks' {@link Caution}. */
   private int cautiousEpochs;
 
-  private boolean overloaded;
   private long stopBy = Long.MAX_VALUE;
 
   /** The epoch that a purge waits for, and when it is rolled back instead. */
@@ -150,24 +118,18 @@ final class Attempt {
 
   private final RenamedFiles renamed;
   private @Nullable Barrier barrier;
+
+  /** Of the epoch that {@link #barrier} ends. */
+  private Checkpoints checkpoints;
+
   private long openEpoch;
   private long lastCommit;
   private long openedAtWall;
   private long closedStartWall;
 
-  /**
-   * The latest time for the next barrier, the time that is planned for it, and when a timer will
-   * ask for it.
-   */
-  private long barrierDue;
-
-  private long barrierPlanned;
-  private long wakeAt = Long.MIN_VALUE;
-
   /** Whether the tasks are to wait at the next barrier until its epoch has committed. */
   boolean barrierHolds;
 
-  private long openedAt;
   private long weighedAt;
   private long steeredAt;
 
@@ -183,13 +145,12 @@ final class Attempt {
       Runnable wake) {
     cautiousEpochs = cautious ? Caution.EPOCHS : 0;
     this.age = age;
-    length = new EpochLength(history, age);
+    timer = new BarrierTimer(context, history, age, wake);
     this.captures = captures;
     this.shedding = shedding;
     this.context = context;
-    this.wake = wake;
     this.seating = seating;
-    liveness = new Liveness(context, seating.nodes());
+    crew = new Crew(context, seating.nodes(), this::fail);
     meter = new WorkMeter(history.version().plan(), seating);
     number = history.attempt();
     version = history.version();
@@ -198,20 +159,11 @@ final class Attempt {
     steeredAt = context.now();
     wanted = captures.wanted();
     List<Member> members = seating.nodes();
-    List<Member> nodeOfTask = seating.nodeOfTask();
+    checkpoints = new Checkpoints(version.plan(), members);
     shedding.retain(members);
     Set<String> capture = toRecord(openEpoch);
-    List<Plan.Task> tasks = version.plan().tasks();
-    Plan restored = history.committed().plan();
     renamed =
         new RenamedFiles(FolderUrl.followed(version.submission().inputs()), history.snapshots());
-    // A rescale makes a version of the same request, and so does a step back, for its empty epoch.
-    boolean carriesOn =
-        history.epoch(history.lastEpoch()).filter(Epoch::isRestored).isEmpty()
-            && history.versions().stream()
-                .anyMatch(it ->
-                    it.request().equals(version.request())
-                        && history.committedAttempt() >= it.firstAttempt());
     level = context.level.get();
     clock = RunningClock.resumed(history.snapshots(), context.env.wallMillis(), level);
     freezes =
@@ -220,30 +172,10 @@ final class Attempt {
             context.now(),
             openEpoch,
             version.submission().longestEpochMillis());
+    var assignments = new Assignments(number, version, level, clock.stoppedMillis());
     for (Member member : members) {
-      nodes.put(member, new Node());
       captures.heard(number, member, members.size());
-      Set<Integer> share =
-          tasks.stream()
-              .filter(task -> nodeOfTask.get(task.id()).equals(member))
-              .map(Plan.Task::id)
-              .collect(toCollection(TreeSet::new));
-      var assignment =
-          new Assignment(
-              version.submission(),
-              version.plan(),
-              number,
-              openEpoch,
-              history.snapshots(),
-              share,
-              capture,
-              restored.equals(version.plan()) ? null : restored,
-              history.committedAttempt(),
-              carriesOn,
-              history.pedigree(),
-              level,
-              cautious,
-              clock.stoppedMillis());
+      Assignment assignment = assignments.of(history, seating.tasksOf(member), capture, cautious);
       context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, seating));
     }
   }
@@ -266,7 +198,7 @@ final class Attempt {
   }
 
   List<OperatorGauge> gauges() {
-    return OperatorGauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
+    return crew.gauges();
   }
 
   /** Whether the next attempt may yet meet the slow records that swamped this or an earlier one. */
@@ -276,7 +208,7 @@ final class Attempt {
 
   /** Whether live input has long kept it so busy that any stall takes long to work off. */
   boolean isLongPressed() {
-    return pressedMillis >= LONG_PRESSED_MILLIS;
+    return pressure.hasLongBeenHigh();
   }
 
   List<Member> members() {
@@ -289,12 +221,11 @@ final class Attempt {
 
   /** Whether the node's process has been told to end. */
   boolean isStopping(Member member) {
-    Node node = nodes.get(member);
-    return member.equals(context.self) ? context.stopping() : node != null && node.stopping;
+    return crew.isStopping(member);
   }
 
   List<OperatorGauge> gauges(Member node) {
-    return Objects.requireNonNull(nodes.get(node)).gauges;
+    return crew.gauges(node);
   }
 
   /** Ends the attempt at its next barrier, which is sent {@code atOnce} or when it is due. */
@@ -319,14 +250,14 @@ final class Attempt {
       finishBy = context.now() + 2 * STOP_MILLIS;
     }
     if (committed) {
-      barrierDue = Math.min(barrierDue, context.env.monotonicMillis());
+      timer.endNow();
     }
     return false;
   }
 
   /** Has the open epoch's barrier sent once it has lasted this long. */
   void endEpochWithin(long millis) {
-    barrierDue = Math.min(barrierDue, openedAt + millis);
+    timer.endWithin(millis);
   }
 
   /** Says which operator is stuck, who is holding up a barrier, or which input is held up. */
@@ -337,16 +268,11 @@ final class Attempt {
             .formatted(gauge.operator(), gauge.stuckMillis() / 1_000);
       }
     }
-    List<Member> late =
-        nodes.entrySet().stream()
-            .filter(node -> node.getValue().checkpoint == null)
-            .map(Map.Entry::getKey)
-            .toList();
+    List<Member> late = checkpoints.awaited();
     return phase == Phase.RUNNING
             && barrier != null
             && !late.isEmpty()
-            && context.env.monotonicMillis()
-                > Math.min(barrierDue, openedAt + version.submission().longestEpochMillis()) + 2_000
+            && timer.millisOverdue() > 2_000
         ? "epoch "
             + barrier.epoch()
             + " is waiting for "
@@ -376,18 +302,14 @@ final class Attempt {
     if (barrier == null
         || barrier.epoch() != history.lastEpoch() + 1
         || !history.mayCommit(number)
-        || nodes.values().stream().anyMatch(node -> node.checkpoint == null)
+        || !checkpoints.isWhole()
         || agedWhileFrozen(history)) {
       return null;
     }
-    List<String> order = version.plan().operators().stream().map(Plan.Operator::name).toList();
     List<TaskSnapshot> snapshots =
-        checkpoints()
-            .map(task -> task.sharedAmong(Sink.Part.SHARES_A_NODE * nodes.size()))
+        checkpoints
+            .snapshots()
             .map(task -> clock.noteIn(task, context.env.wallMillis(), level))
-            .sorted(
-                Comparator.comparingInt((TaskSnapshot task) -> order.indexOf(task.operator()))
-                    .thenComparingInt(TaskSnapshot::index))
             .toList();
     return new Entry.EpochCommitted(number, barrier.epoch(), closedStartWall, snapshots);
   }
@@ -398,33 +320,23 @@ final class Attempt {
     return file != null
         && file.isScript()
         && freezes.spoil(context.env.wallMillis(), context.now(), openEpoch, history.lastEpoch())
-        && Stream.concat(
-                history.snapshots().stream(),
-                nodes.values().stream()
-                    .flatMap(it -> it.checkpoint == null ? Stream.of() : it.checkpoint.stream()))
+        && Stream.concat(history.snapshots().stream(), checkpoints.snapshots())
             .anyMatch(it -> RunningClock.countsFor(it, level));
-  }
-
-  private Stream<TaskSnapshot> checkpoints() {
-    return nodes.values().stream()
-        .flatMap(node -> Objects.requireNonNull(node.checkpoint).stream());
   }
 
   /** How long the open epoch is meant to last. */
   long epochMillis() {
-    return Math.max(version.submission().longestEpochMillis(), barrierPlanned - openedAt);
+    return timer.epochMillis();
   }
 
   /** Whether the last epoch has committed, and the open one is not yet due to end. */
   boolean isBetweenBarriers() {
-    return phase == Phase.RUNNING && context.env.monotonicMillis() < barrierPlanned;
+    return phase == Phase.RUNNING && timer.millisLeft() > 0;
   }
 
   /** Whether a barrier is on its way, or is planned within that time. */
   boolean commitsWithin(long millis) {
-    return phase == Phase.RUNNING
-        && retiring == null
-        && barrierPlanned - context.env.monotonicMillis() < millis;
+    return phase == Phase.RUNNING && retiring == null && timer.millisLeft() < millis;
   }
 
   /**
@@ -453,11 +365,9 @@ final class Attempt {
       close(Outcome.ended(STOPPED));
     } else if (finishing > history.lastEpoch() && context.now() >= finishBy) {
       close(Outcome.ended("a purge could not wait for its epoch"));
-    } else if (phase == Phase.DEPLOYING && nodes.values().stream().allMatch(node -> node.ready)) {
+    } else if (phase == Phase.DEPLOYING && crew.allReady()) {
       phase = Phase.RUNNING;
-      openedAtWall = context.env.wallMillis();
-      planBarrier();
-      steer();
+      openNextEpoch();
     } else if (phase == Phase.RUNNING && committed && retiring != null) {
       close(Outcome.ended(retiring));
     } else if (phase == Phase.RUNNING && committed && mayEndEpoch) {
@@ -474,48 +384,30 @@ final class Attempt {
 
   void tick() {
     long now = context.now();
-    liveness.gone().forEach(this::giveUp);
-    double load = 0;
-    for (var node : nodes.entrySet()) {
-      load = Math.max(load, EpochLength.load(node.getKey(), node.getValue().gauges));
-    }
-    length.worked(
-        phase == Phase.RUNNING ? load * (now - weighedAt) : 0,
-        gauges(),
-        context.env.monotonicMillis());
-    pressed = load >= PRESSED_LOAD && gauges().stream().anyMatch(OperatorGauge::live);
-    long passed = now - weighedAt;
-    pressedMillis =
-        Math.clamp(pressedMillis + (pressed ? passed : -passed), 0, 2 * LONG_PRESSED_MILLIS);
+    double load = crew.load();
+    List<OperatorGauge> gauges = gauges();
+    pressure.observe(load, gauges.stream().anyMatch(OperatorGauge::live), now - weighedAt);
+    crew.watch(pressure.isHigh());
+    timer.worked(phase == Phase.RUNNING ? load * (now - weighedAt) : 0, gauges);
     weighedAt = now;
-    Member stopped = pressed ? liveness.stopped() : null;
-    if (stopped != null && phase != Phase.OVER) {
-      context.placement.setAside(stopped, now);
-      context.env.schedule(0, () -> context.errands.disconnected(stopped));
-      fail(stopped + " has gone silent");
-    }
-    if (phase != Phase.OVER && (pressed || now - steeredAt >= BEAT_MILLIS)) {
+    if (phase != Phase.OVER && (pressure.isHigh() || now - steeredAt >= BEAT_MILLIS)) {
       steer();
     }
   }
 
   void disconnected(Member peer) {
-    if (nodes.containsKey(peer)) {
-      lose(peer, "closed its connection");
+    if (crew.has(peer)) {
+      crew.lose(peer, "closed its connection");
     }
   }
 
   void receive(Member from, ControlMessage.ToLeader news) {
-    Node node = nodes.get(from);
-    if (node == null || phase == Phase.OVER) {
+    if (!crew.has(from) || phase == Phase.OVER) {
       return;
     }
     switch (news) {
-      case Progress progress -> progress(from, node, progress);
-      case ControlMessage.Reported reported -> {
-        node.reports++;
-        report(from, node, reported.report());
-      }
+      case Progress progress -> progress(from, progress);
+      case ControlMessage.Reported reported -> report(from, reported.report());
       case ControlMessage.Warmed _ -> {}
       case ControlMessage.Abandoned abandoned -> fail(from + " " + abandoned.why());
     }
@@ -526,10 +418,7 @@ final class Attempt {
     if (phase != Phase.OVER) {
       phase = Phase.OVER;
       outcome = why;
-      nodes
-          .keySet()
-          .forEach(node ->
-              context.env.send(node, new ControlMessage.Stop(pipeline, number, lastCommit)));
+      crew.dismissAll(new ControlMessage.Stop(pipeline, number, lastCommit));
     }
   }
 
@@ -543,8 +432,11 @@ final class Attempt {
   }
 
   private void considerBarrier(History history, boolean outputsBusy) {
-    boolean drained = nodes.values().stream().allMatch(node -> node.drained);
-    boolean due = isBarrierDue(history) && !outputsBusy;
+    boolean drained = crew.allDrained();
+    if (cautiousEpochs > 0) {
+      timer.endWithin(Caution.EPOCH_MILLIS);
+    }
+    boolean due = timer.isDue(history) && !outputsBusy;
     if (!drained && !hurried && !due) {
       return;
     }
@@ -562,46 +454,15 @@ final class Attempt {
     age.barrierSent(openEpoch++);
     cautiousEpochs = Math.max(0, cautiousEpochs - 1);
     closedStartWall = openedAtWall;
+    checkpoints = new Checkpoints(version.plan(), seating.nodes());
+    openNextEpoch();
+  }
+
+  private void openNextEpoch() {
     openedAtWall = context.env.wallMillis();
-    nodes.values().forEach(node -> node.checkpoint = null);
-    planBarrier();
-    steer();
-  }
-
-  private boolean isBarrierDue(History history) {
-    long now = context.env.monotonicMillis();
-    if (cautiousEpochs > 0) {
-      endEpochWithin(Caution.EPOCH_MILLIS);
-    }
-    boolean byWork = version.submission().epochMillis() == Submission.BY_WORK;
-    barrierPlanned =
-        Math.min(barrierDue, byWork ? length.endAt(history, openedAt, now) : Long.MAX_VALUE);
-    // Ticks come in time to set this timer, and a far one would pin an ended attempt.
-    boolean near = now < barrierPlanned && barrierPlanned - now <= 4 * Context.TICK_MILLIS;
-    if (near && (wakeAt <= now || barrierPlanned < wakeAt)) {
-      wakeAt = barrierPlanned;
-      context.env.schedule(wakeAt - now, wake);
-    }
-    return now >= barrierPlanned;
-  }
-
-  private void planBarrier() {
-    openedAt = context.env.monotonicMillis();
-    length.epochOpened(openedAt);
-    barrierPlanned = openedAt;
     weighedAt = context.now();
-    long millis = version.submission().epochMillis();
-    if (millis == Submission.BY_WORK) {
-      barrierDue = Long.MAX_VALUE;
-      return;
-    }
-    if (context.placement.crowded()) {
-      // Each pipeline has its own moment in the epoch, which it reaches by two shorter epochs.
-      long moment = new SplittableRandom(pipeline.hashCode()).nextLong(millis);
-      long wait = Math.floorMod(moment - context.env.wallMillis(), millis);
-      millis = wait <= millis / 50 ? millis : wait < millis / 2 ? (wait + millis) / 2 : wait;
-    }
-    barrierDue = openedAt + millis;
+    timer.epochOpened();
+    steer();
   }
 
   private void steer() {
@@ -613,38 +474,29 @@ final class Attempt {
             phase != Phase.DEPLOYING,
             barrier,
             wanted,
-            pressed && liveness.allPrompt());
-    nodes.keySet().forEach(member -> context.env.send(member, steer));
+            pressure.isHigh() && crew.allPrompt());
+    crew.send(steer);
   }
 
-  private void progress(Member from, Node node, Progress progress) {
-    liveness.heard(from);
+  private void progress(Member from, Progress progress) {
     if (progress.usage() != null) {
       meter.add(from, progress.usage());
     }
-    node.ready = progress.ready();
-    node.stopping = progress.stopping();
-    node.gauges = progress.gauges();
-    captures.heard(number, from, nodes.size());
+    captures.heard(number, from, seating.nodes().size());
     shedding.roomUsed(from, progress.logRoomUsed());
-    if (progress.reports() > node.reports) {
-      fail("a report from " + from + " was lost");
-    } else if (context.cutOffFromStore(progress.storeSilentMillis())) {
-      lose(from, "can't reach the store");
-    }
+    crew.progress(from, progress);
   }
 
-  private void report(Member from, Node node, Report report) {
+  private void report(Member from, Report report) {
+    crew.reported(from, report);
     switch (report) {
       case Report.Checkpointed done -> {
         if (barrier != null && done.epoch() == barrier.epoch()) {
-          node.checkpoint = done.snapshots();
+          checkpoints.add(from, done.snapshots());
           String doubled =
-              nodes.values().stream().anyMatch(it -> it.checkpoint == null)
-                  ? null
-                  : renamed.problem(checkpoints().toList());
+              checkpoints.isWhole() ? renamed.problem(checkpoints.snapshots().toList()) : null;
           if (doubled != null) {
-            node.checkpoint = null;
+            checkpoints.discard();
             fail(doubled);
           }
         }
@@ -661,78 +513,22 @@ final class Attempt {
           endEpochWithin(HURRIED_EPOCH_MILLIS);
         }
       }
-      case Report.TookOver _ -> {}
-      case Report.Drained _ -> node.drained = true;
+      case Report.Drained _, Report.TookOver _ -> {}
       case Report.Failed failed -> {
         cautiousEpochs = failed.swamped() ? Caution.EPOCHS : cautiousEpochs;
-        close(outcome(failed));
+        close(TaskFailure.outcome(context, number, failed));
       }
     }
   }
 
-  private Outcome outcome(Report.Failed failed) {
-    String exception = failed.exception();
-    if (failed.swamped()) {
-      return Outcome.ended("in %s[%d], %s".formatted(failed.operator(), failed.task(), exception));
-    }
-    UnaryOperator<String> sentence =
-        text ->
-            "%s[%d%s%s"
-                .formatted(
-                    failed.operator(),
-                    failed.task(),
-                    QuotedRecords.TASK_FAILED,
-                    text.lines().findFirst().orElse(""));
-    String why = sentence.apply(exception);
-    String forLog =
-        sentence.apply(
-            Objects.requireNonNullElse(
-                failed.forLog(), failed.event() == null ? exception : "see `reprise status`"));
-    if (failed.event() == null && failed.crash() == null) {
-      return new Outcome(why, true, null, forLog);
-    }
-    var crash =
-        new Crash(
-            number,
-            failed.epoch(),
-            context.env.wallMillis(),
-            failed.operator(),
-            failed.task(),
-            exception,
-            failed.event(),
-            failed.crash(),
-            context.level.get() >= Crash.LEVEL_WITH_AHEAD ? failed.ahead() : null,
-            null);
-    return new Outcome(why, true, crash, forLog);
-  }
-
-  /** Keeps a node that can't be heard out of the next attempts, unless overload explains that. */
+  /** As {@link Crew#blame}. */
   void blame(Member member) {
-    if (liveness.isOverloadedBeside(member)) {
-      overloaded |= phase != Phase.OVER;
-      context.placement.excuse(member, context.now());
-    } else {
-      context.placement.suspect(member, context.now());
-    }
+    crew.blame(member);
   }
 
   /** Whether it failed because its nodes were too busy to answer. */
   boolean wasOverloaded() {
-    return overloaded;
-  }
-
-  private void giveUp(Member silent) {
-    if (phase != Phase.OVER) {
-      blame(silent);
-      fail(silent + " has gone silent" + (overloaded ? ", among overloaded nodes" : ""));
-    }
-  }
-
-  private void lose(Member member, String how) {
-    if (phase != Phase.OVER) {
-      context.placement.suspect(member, context.now());
-      fail(member + " " + how);
-    }
+    return crew.wasOverloaded();
   }
 
   private void fail(String why) {

@@ -1,0 +1,152 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.protocol.Context;
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.ControlMessage.Progress;
+import dev.reprise.protocol.Member;
+import dev.reprise.runtime.OperatorGauge;
+import dev.reprise.runtime.Report;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * The nodes without which an attempt can't go on: what each last said, and which is to blame when
+ * one can't be heard.
+ */
+final class Crew {
+  private static final class Node {
+    boolean ready;
+    boolean drained;
+    boolean stopping;
+    int reports;
+    List<OperatorGauge> gauges = List.of();
+  }
+
+  private final Context context;
+  private final Consumer<String> fail;
+  private final Liveness liveness;
+  private final Map<Member, Node> nodes = new LinkedHashMap<>();
+  private boolean overloaded;
+  private boolean dismissed;
+
+  /** {@code fail} ends the attempt for a reason, and must lead to {@link #dismissAll}. */
+  Crew(Context context, List<Member> members, Consumer<String> fail) {
+    this.context = context;
+    this.fail = fail;
+    liveness = new Liveness(context, members);
+    members.forEach(member -> nodes.put(member, new Node()));
+  }
+
+  boolean has(Member member) {
+    return nodes.containsKey(member);
+  }
+
+  boolean allReady() {
+    return nodes.values().stream().allMatch(node -> node.ready);
+  }
+
+  /** Whether every task has reached the end of its input. */
+  boolean allDrained() {
+    return nodes.values().stream().allMatch(node -> node.drained);
+  }
+
+  /** As {@link Liveness#allPrompt}. */
+  boolean allPrompt() {
+    return liveness.allPrompt();
+  }
+
+  /** Whether the node's process has been told to end. */
+  boolean isStopping(Member member) {
+    Node node = nodes.get(member);
+    return member.equals(context.self) ? context.stopping() : node != null && node.stopping;
+  }
+
+  List<OperatorGauge> gauges() {
+    return OperatorGauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
+  }
+
+  List<OperatorGauge> gauges(Member member) {
+    return node(member).gauges;
+  }
+
+  /** The load of the busiest node. */
+  double load() {
+    return nodes.entrySet().stream()
+        .mapToDouble(node -> EpochLength.load(node.getKey(), node.getValue().gauges))
+        .reduce(0, Math::max);
+  }
+
+  void send(ControlMessage message) {
+    nodes.keySet().forEach(member -> context.env.send(member, message));
+  }
+
+  /** Sends the attempt's last message. */
+  void dismissAll(ControlMessage.Stop stop) {
+    dismissed = true;
+    send(stop);
+  }
+
+  void progress(Member from, Progress progress) {
+    Node node = node(from);
+    liveness.heard(from);
+    node.ready = progress.ready();
+    node.stopping = progress.stopping();
+    node.gauges = progress.gauges();
+    if (progress.reports() > node.reports) {
+      fail.accept("a report from " + from + " was lost");
+    } else if (context.cutOffFromStore(progress.storeSilentMillis())) {
+      lose(from, "can't reach the store");
+    }
+  }
+
+  void reported(Member from, Report report) {
+    Node node = node(from);
+    node.reports++;
+    node.drained |= report instanceof Report.Drained;
+  }
+
+  /** Fails the attempt if a node has been silent for too long, which is less if it is pressed. */
+  void watch(boolean pressed) {
+    for (Member silent : liveness.gone()) {
+      if (!dismissed) {
+        blame(silent);
+        fail.accept(silent + " has gone silent" + (overloaded ? ", among overloaded nodes" : ""));
+      }
+    }
+    Member stopped = pressed ? liveness.stopped() : null;
+    if (stopped != null && !dismissed) {
+      context.placement.setAside(stopped, context.now());
+      context.env.schedule(0, () -> context.errands.disconnected(stopped));
+      fail.accept(stopped + " has gone silent");
+    }
+  }
+
+  void lose(Member member, String how) {
+    if (!dismissed) {
+      context.placement.suspect(member, context.now());
+      fail.accept(member + " " + how);
+    }
+  }
+
+  /** Keeps a node that can't be heard out of the next attempts, unless overload explains that. */
+  void blame(Member member) {
+    if (liveness.isOverloadedBeside(member)) {
+      overloaded |= !dismissed;
+      context.placement.excuse(member, context.now());
+    } else {
+      context.placement.suspect(member, context.now());
+    }
+  }
+
+  /** Whether the attempt failed because its nodes were too busy to answer. */
+  boolean wasOverloaded() {
+    return overloaded;
+  }
+
+  private Node node(Member member) {
+    return Objects.requireNonNull(nodes.get(member));
+  }
+}
