@@ -214,12 +214,15 @@ class HeldRecordsModelTest {
       var without = new Plan(plan.keyGroups(), others);
       assertThat(UpgradeCheck.refusal(plan, held, inputs, without, inputs, List.of("meter")))
           .startsWith("meter holds records");
-      Plan windowed =
-          Dataflow.of(new Meters(), Map.of("shape", "window", "nanos", "0"))
-              .plan(2, Map.of())
-              .withKeyGroupsOf(plan);
-      assertThat(UpgradeCheck.refusal(plan, held, inputs, windowed, inputs, List.of()))
-          .startsWith("meter holds records");
+      for (String changed : List.of("window", "keyed")) {
+        Plan next =
+            Dataflow.of(new Meters(), Map.of("shape", changed, "nanos", "0"))
+                .plan(2, Map.of())
+                .withKeyGroupsOf(plan);
+        assertThat(UpgradeCheck.refusal(plan, held, inputs, next, inputs, List.of()))
+            .as(changed)
+            .startsWith("meter holds records");
+      }
       run.commitToTheEnd().stop();
 
       for (String time : List.of("20000", "20001")) {

@@ -84,13 +84,15 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
     builder.mutableValues.encodes(type);
     Formats.writer(format, type); // Refuses an unsupported type now, rather than on a node.
     var encoding = Formats.describe(format, type, output);
+    var rows = Formats.rows(format, type);
     var port =
         new Plan.Port(
             true,
             output,
             encoding,
+            format instanceof Format.Enveloped || (rows != null && !rows.key().isEmpty()),
             encoding != null && format instanceof Format.Enveloped,
-            Formats.rows(format, type),
+            rows,
             null,
             null);
     for (Point point : points) {

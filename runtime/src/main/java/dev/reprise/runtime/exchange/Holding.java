@@ -21,22 +21,22 @@ public record Holding(List<HeldRecord> records, List<Integer> channels) {
   /**
    * Whether another version of a pipeline can take over the records that an operator holds. A
    * change to state that expires goes by the watermark after them, and so must wait. So must a new
-   * output, which might need their reading positions.
+   * output or an output's first keys, since held records have no reading positions.
    */
   public static boolean fits(
       Plan was, Plan.Operator holder, Plan plan, Map<String, String> inputs) {
     Plan.Operator heir = plan.operator(holder.name());
     boolean expires = Math.min(Lifetimes.of(holder), Lifetimes.of(heir)) != Long.MAX_VALUE;
+    List<String> outputs = outputsFrom(holder, was).map(Plan.Port::target).toList();
     return holder.inputSchema().equals(heir.inputSchema())
         && (!expires || Objects.equals(holder.stateSchema(), heir.stateSchema()))
         && suits(plan, inputs)
-        && outputsFrom(heir, plan).allMatch(outputsFrom(holder, was).toList()::contains);
+        && outputsFrom(heir, plan).allMatch(it -> !it.keyed() && outputs.contains(it.target()));
   }
 
-  private static Stream<String> outputsFrom(Plan.Operator operator, Plan plan) {
+  private static Stream<Plan.Port> outputsFrom(Plan.Operator operator, Plan plan) {
     return operator.ports().stream()
-        .flatMap(it ->
-            it.sink() ? Stream.of(it.target()) : outputsFrom(plan.operator(it.target()), plan));
+        .flatMap(it -> it.sink() ? Stream.of(it) : outputsFrom(plan.operator(it.target()), plan));
   }
 
   /**

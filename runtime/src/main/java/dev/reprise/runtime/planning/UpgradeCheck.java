@@ -149,7 +149,7 @@ public final class UpgradeCheck {
       }
       if (snapshots.stream().anyMatch(it -> it.operator().equals(name) && it.holdsRecords())
           && (after == null || !Holding.fits(was, before, plan, reads))) {
-        return "%s holds records that wait for its timers, so it can't be dropped now, its input's type and any state that expires can't change, its results can't go to a new output, nor can the pipeline gain a table, an order of inputs or another kind of input. Let it run until those timers have fired, and try again"
+        return "%s holds records that wait for its timers, so it can't be dropped now, its input's type and any state that expires can't change, its results can't go to a new output or gain keys, nor can the pipeline gain a table, an order of inputs or another kind of input. Let it run until those timers have fired, and try again"
             .formatted(name);
       }
       try {

@@ -128,6 +128,7 @@ public record Plan(
    * Where records leave an operator: for the output {@code target}, or the operator of that name.
    *
    * @param encoding an output's, unless it is JSON
+   * @param keyed whether its records may have keys; false if a release before 0.7.0 planned it
    * @param enveloped whether its records have keys or tombstones that files in that encoding lack
    * @param rows an output's, if its records are rows and a release after 0.4.0 planned it
    * @param limits what an output's sink said that it can write, as JSON, if it can't write all
@@ -137,12 +138,13 @@ public record Plan(
       boolean sink,
       String target,
       @Nullable Encoding encoding,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keyed,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean enveloped,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable OutputRows rows,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String limits,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tenancy tenancy) {
     public Port(boolean sink, String target) {
-      this(sink, target, null, false, null, null, null);
+      this(sink, target, null, false, false, null, null, null);
     }
   }
 
@@ -234,6 +236,7 @@ public record Plan(
             true,
             it.target,
             it.encoding,
+            it.keyed,
             it.enveloped,
             it.rows,
             byOutput.get(it.target),
@@ -247,6 +250,7 @@ public record Plan(
             true,
             it.target,
             it.encoding,
+            it.keyed,
             it.enveloped,
             it.rows,
             it.limits,
