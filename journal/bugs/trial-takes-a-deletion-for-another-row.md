@@ -10,4 +10,4 @@
 
 **Test.** `TriggeredKeysTest`.
 
-**What is left.** If no row has the given key, and the first 10,000 rows all agree with what the trigger makes of nulls, nothing shows that the key depends on them.
+That left [rows that all agree with nulls](sample-of-rows-vouches-for-a-deletion.md).

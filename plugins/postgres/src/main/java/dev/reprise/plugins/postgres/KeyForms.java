@@ -214,6 +214,15 @@ final class KeyForms {
         .collect(joining(", ", "(ARRAY[", "]::text COLLATE \"C\")"));
   }
 
+  /** SQL that selects the key's columns from SQL for a {@linkplain #spellingIn spelling}. */
+  String columnsOf(String spelling) {
+    return key.stream()
+        .map(it ->
+            "(%s::text[])[%d]::%s AS %s"
+                .formatted(spelling, key.indexOf(it) + 1, it.type(), it.quoted()))
+        .collect(joining(", "));
+  }
+
   /** A type that holds all that the pipeline gives, where the server has a syntax of its own. */
   private String unrounded(int part) {
     Column column = key.get(part);

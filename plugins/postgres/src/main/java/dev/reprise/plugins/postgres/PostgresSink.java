@@ -187,11 +187,16 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
       throw new IllegalArgumentException(
           SpellingNotes.UNFORESEEN + ", so nothing shows which keys wrote its rows");
     }
-    var keys = new StoredKeys(own.connection(), loader(own, schema));
+    RowLoader loader = loader(own, schema);
+    var keys = new StoredKeys(own.connection(), loader);
     for (TableRow row : rows) {
       keys.add(row);
     }
     keys.finish();
+    Optional<String> doubted = keys.findGuessAtAnothersRow(loader, new SpellingNotes(own));
+    if (doubted.isPresent()) {
+      throw new IllegalArgumentException(Spellings.doubtAbout(doubted.get()));
+    }
     return keys.names();
   }
 

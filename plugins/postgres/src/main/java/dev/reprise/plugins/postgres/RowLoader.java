@@ -1,7 +1,6 @@
 package dev.reprise.plugins.postgres;
 
 import static dev.reprise.plugins.postgres.Sql.each;
-import static java.util.stream.Collectors.joining;
 
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.api.connect.TableRow;
@@ -237,11 +236,7 @@ final class RowLoader {
     String rows =
         "(SELECT %s FROM unnest(?::text[]) spelling) reprise_last WHERE %s AND (%s)"
             .formatted(
-                fit.key().stream()
-                    .map(it ->
-                        "(spelling::text[])[%d]::%s AS %s"
-                            .formatted(fit.key().indexOf(it) + 1, it.type(), it.quoted()))
-                    .collect(joining(", ")),
+                forms.columnsOf("spelling"),
                 hasKeyOf("reprise_last"),
                 each(
                     set,

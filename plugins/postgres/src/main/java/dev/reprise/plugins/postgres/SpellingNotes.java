@@ -4,6 +4,8 @@ import java.sql.Array;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,29 @@ record SpellingNotes(OwnTables own) {
         ? "(SELECT mark::text[] FROM %s WHERE %s AND writer = %s::text)"
             .formatted(marks(), where(), name)
         : "NULL::text[]";
+  }
+
+  /** Finds one of these spellings that was the last to write a row which the table still has. */
+  Optional<String> findWriter(Set<String> spellings, RowLoader loader) throws SQLException {
+    if (spellings.isEmpty()) {
+      return Optional.empty();
+    }
+    return Sql.texts(
+            own.connection(),
+            """
+            SELECT reprise_note[1] FROM (SELECT mark::text[] AS reprise_note FROM %s WHERE %s OFFSET 0) notes
+            WHERE CASE WHEN reprise_note[1] = ANY (?) THEN EXISTS (
+              SELECT FROM %s reprise_target, (SELECT %s) k WHERE %s) END LIMIT 1\
+            """
+                .formatted(
+                    marks(),
+                    where(),
+                    loader.table.quoted(),
+                    loader.forms.columnsOf("reprise_note[2]"),
+                    loader.hasKeyOf("k")),
+            (Object) spellings.toArray(String[]::new))
+        .stream()
+        .findFirst();
   }
 
   static List<String> read(@Nullable Array note) throws SQLException {

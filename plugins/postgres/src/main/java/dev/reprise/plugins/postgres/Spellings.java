@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -125,7 +126,7 @@ final class Spellings {
             SELECT %s AS name, reprise_turn AS turn, reprise_record AS id, reprise_key::text COLLATE "C" AS key,
               reprise_deleted AS deletes, %s AS given, %s AS stored, reprise_answer AS answer,
               (SELECT %s FROM %s reprise_target WHERE %s) AS held,
-              %s AND reprise_deleted AND reprise_answer IS NULL AS unsure
+              %s AND reprise_deleted AND reprise_answer IS DISTINCT FROM '%s' AS unsure
             FROM %s k OFFSET 0) named OFFSET 0) noted
           WINDOW alike AS (PARTITION BY name)) judged
         WHERE NOT plain\
@@ -140,6 +141,7 @@ final class Spellings {
                 loader.table.quoted(),
                 loader.hasKeyOf("k"),
                 forms.triggered,
+                TriggerTrial.CERTAIN,
                 StoredKeys.TABLE));
   }
 
@@ -149,9 +151,13 @@ final class Spellings {
             && (notes.exist()
                 || !Sql.texts(connection, "SELECT 1 FROM " + ODD + " WHERE given <> stored LIMIT 1")
                     .isEmpty());
+    Map<String, Change> unplaced = new HashMap<>();
     follow(
         new Follower() {
           private @Nullable String usual;
+
+          // The keys whose deletions have found that they wrote this row.
+          private final Set<String> placed = new HashSet<>();
 
           @Override
           public void take(SpeltRow row, Change change) throws SQLException {
@@ -164,10 +170,14 @@ final class Spellings {
             if (!change.deletes) {
               row.write(change.spelling);
               return;
-            } else if (changesKeys && isInDoubt(row, change)) {
-              throw new SQLException(
-                  "its triggers change keys, and nothing shows which row the deletion %s names. Have them take a row that has only its key, with nulls for the other columns"
-                      .formatted(change.id));
+            } else if (changesKeys && !TriggerTrial.CERTAIN.equals(change.answer)) {
+              if (row.wasWrittenBy(change.spelling)) {
+                placed.add(change.key);
+              } else if (isInDoubt(row, change)) {
+                throw new SQLException(doubtAbout(change.id));
+              } else if (!placed.contains(change.key)) {
+                unplaced.put(change.spelling.given(), change);
+              }
             }
             idle.set(change.turn, !row.delete(change.spelling));
           }
@@ -175,18 +185,26 @@ final class Spellings {
           @Override
           public void end(String name, SpeltRow row, List<String> note) {
             usual = null;
+            placed.clear();
           }
         });
+    Optional<String> elsewhere = notes.findWriter(unplaced.keySet(), loader);
+    if (elsewhere.isPresent()) {
+      throw new SQLException(doubtAbout(requireNonNull(unplaced.get(elsewhere.get())).id));
+    }
   }
 
-  /** A trigger may have made the key of borrowed values, and so have named another's row. */
+  static String doubtAbout(String deletion) {
+    return "its triggers change keys, and nothing shows which row the deletion %s names. Have them set the key only from the key's columns with immutable functions, or leave it as it is where the other columns are null"
+        .formatted(deletion);
+  }
+
+  /** A guess never takes a row that has another key, and that the deletion's key did not write. */
   private static boolean isInDoubt(SpeltRow row, Change deletion) {
     Spelling spelling = deletion.spelling;
     return deletion.answer == null
         ? !row.exists()
-        : deletion.answer.equals(TriggerTrial.BORROWED)
-            && !spelling.given().equals(spelling.stored())
-            && row.isStrangeTo(spelling);
+        : row.exists() && !spelling.given().equals(spelling.stored());
   }
 
   /** Of the keys that share a row, the first in the epochs stands for all. */

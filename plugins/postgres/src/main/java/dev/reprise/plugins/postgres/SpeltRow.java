@@ -70,9 +70,9 @@ final class SpeltRow {
     return overwritten.contains(by.given);
   }
 
-  /** Whether there is a row, which that spelling has not written. */
-  boolean isStrangeTo(Spelling by) {
-    return last != null && !last.given.equals(by.given) && !hasOverwritten(by);
+  /** Whether there is a row, which that spelling has written. */
+  boolean wasWrittenBy(Spelling by) {
+    return last != null && (last.given.equals(by.given) || hasOverwritten(by));
   }
 
   /** How the table should spell the key, or null if it is sure to. */

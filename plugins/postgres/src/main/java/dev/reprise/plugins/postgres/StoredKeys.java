@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +147,28 @@ final class StoredKeys {
             "SELECT 1 FROM %s k WHERE %s <> %s LIMIT 1"
                 .formatted(TABLE, forms.spellingIn("k"), forms.spelling(i -> "reprise_given_" + i)))
         .isEmpty();
+  }
+
+  /** The id of a deletion whose key was guessed to be that of a row which it did not write. */
+  Optional<String> findGuessAtAnothersRow(RowLoader loader, SpellingNotes notes)
+      throws SQLException {
+    String given = forms.spelling(i -> "reprise_given_" + i);
+    return Sql.texts(
+            connection,
+            """
+            SELECT reprise_record FROM %s k WHERE reprise_answer = ? AND %s <> %s
+              AND EXISTS (SELECT FROM %s reprise_target WHERE %s) AND array_position(%s, %2$s) IS NULL LIMIT 1\
+            """
+                .formatted(
+                    TABLE,
+                    given,
+                    forms.spellingIn("k"),
+                    loader.table.quoted(),
+                    loader.hasKeyOf("k"),
+                    notes.of("reprise_name")),
+            TriggerTrial.GUESSED)
+        .stream()
+        .findFirst();
   }
 
   /** For each row, the name of the row that it names, or null if it was left out. */

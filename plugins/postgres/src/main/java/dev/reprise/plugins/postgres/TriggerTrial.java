@@ -20,21 +20,19 @@ import org.jspecify.annotations.Nullable;
  * other row stands in their way. A row whose {@code reprise_answer} stays null keeps the key that
  * it was given.
  *
- * <p>A deletion lacks the other columns, of which a trigger may make a part of the key. So it
- * counts as changed only if it comes out the same with various rows' values.
+ * <p>A deletion lacks the other columns, of which a trigger may make a part of the key. Unless
+ * {@link TriggerCode} proves that none does, its answer is only a guess, which is dropped if
+ * another row's values contradict it.
  */
 final class TriggerTrial {
-  /** The triggers were given the row's own values. */
-  static final String OWN = "own";
+  /** The triggers were given all that they make the key of. */
+  static final String CERTAIN = "certain";
 
-  /** They would not take a deletion's key with nulls, and were given some row's other values. */
-  static final String BORROWED = "borrowed";
+  /** They were given a deletion's key with nulls or some row's values, which may have counted. */
+  static final String GUESSED = "guessed";
 
   /** The table already holds the row, so its key has passed them. */
   static final String NEEDLESS = "needless";
-
-  /** How many rows are searched for values that differ. */
-  private static final int SAMPLED = 10_000;
 
   /**
    * @param whole whether no part of the key is null
@@ -89,13 +87,20 @@ final class TriggerTrial {
     if (!hasCopy) {
       return;
     }
-    record(byHalves(unanswered(from, to, false), null), OWN);
+    record(byHalves(unanswered(from, to, false), null), CERTAIN);
     followEarlierRows(from, to);
     List<Integer> deletions = new ArrayList<>(unanswered(from, to, true));
     List<Answer> bare = insert(deletions, null).orElse(List.of());
     deletions.removeAll(bare.stream().map(Answer::turn).collect(toSet()));
-    record(steady(bare), OWN);
-    record(steady(byHalves(deletions, sample("true"))), BORROWED);
+    List<Answer> answers = new ArrayList<>(bare);
+    answers.addAll(byHalves(deletions, sample("true")));
+    if (answers.isEmpty()) {
+      return;
+    } else if (TriggerCode.makesKeysOfKeysAlone(connection, table, fit.key())) {
+      record(answers, CERTAIN);
+    } else {
+      record(steady(answers), GUESSED);
+    }
   }
 
   private List<Integer> unanswered(int from, int to, boolean deletions) throws SQLException {
@@ -113,7 +118,7 @@ final class TriggerTrial {
   private void followEarlierRows(int from, int to) throws SQLException {
     String earlier =
         "FROM %s e WHERE e.reprise_key = k.reprise_key AND e.reprise_turn < k.reprise_turn AND e.reprise_answer = '%s'"
-            .formatted(StoredKeys.TABLE, OWN);
+            .formatted(StoredKeys.TABLE, CERTAIN);
     Sql.update(
         connection,
         """
@@ -149,9 +154,10 @@ final class TriggerTrial {
     return lenders;
   }
 
+  /** The search may read the whole table, so it is not repeated for each deletion. */
   private String sample(String condition) {
-    return "(SELECT %s FROM %s LIMIT %d) sampled WHERE %s LIMIT 1"
-        .formatted(Sql.each(fit.columns(), "%s", ", "), table.quoted(), SAMPLED, condition);
+    return "(WITH found AS MATERIALIZED (SELECT %s FROM %s WHERE %s LIMIT 1) TABLE found) sampled"
+        .formatted(Sql.each(fit.columns(), "%s", ", "), table.quoted(), condition);
   }
 
   /** Passes over the rows that the triggers refuse. */

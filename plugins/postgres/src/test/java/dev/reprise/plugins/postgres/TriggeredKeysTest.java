@@ -173,4 +173,99 @@ class TriggeredKeysTest {
         .isThrownBy(() -> publish(row("B", 2, null)))
         .withMessageContaining("nothing shows which row");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NEW.d = coalesce(NEW.v / 100, 0)",
+        "NEW.d = coalesce((to_jsonb(NEW) ->> 'v')::int / 100, 0)",
+        "NEW.v = coalesce(NEW.v, 0); NEW.d = NEW.v / 100",
+        "IF NEW.v >= 100 THEN RETURN NEW; END IF; NEW.d = 0"
+      })
+  void rowsThatAllAgreeWithNullsDoNotShowWhichRowADeletionNames(String trigger) throws IOException {
+    create("t", trigger);
+    publish(row("a", 0, 1), row("b", 0, 2));
+    assertThatIOException()
+        .isThrownBy(() -> publish(row("a", 2, null)))
+        .withMessageContaining("nothing shows which row");
+    try (Sink sink = sink()) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> sink.storedKeys(SCHEMA, List.of(row("a", 2, null))))
+          .withMessageContaining("nothing shows which row");
+    }
+    assertThat(server.sql("TABLE t ORDER BY k")).containsExactly("a|0|1", "b|0|2");
+    server.sql(
+        """
+        CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN NEW.d = coalesce(NEW.v / 100, NEW.d); RETURN NEW; END'
+        """);
+    assertThat(publish(row("a", 2, null))).containsExactly("a|0|1", "b|0|2");
+  }
+
+  @Test
+  void aRowThatDisagreesWithNullsCountsWhereverItLies() throws IOException {
+    create("t", "NEW.d = coalesce(NEW.v / 100, 0)");
+    server.sql(
+        "INSERT INTO t SELECT n, 0, 1 FROM generate_series(1, 12000) n;"
+            + " INSERT INTO t VALUES ('z', 1, 100)");
+    assertThat(publish(row("7", 2, null))).hasSize(12_001);
+  }
+
+  @Test
+  void aDeletionWhoseKeyWroteAnotherRowStopsTheOutput() throws IOException {
+    create("t", "NEW.d = coalesce(NEW.v / 100, 0)");
+    publish(row("a", 0, 100), row("b", 0, 100), row("b", 5, 1));
+    for (String k : List.of("a", "b")) {
+      assertThatIOException()
+          .isThrownBy(() -> publish(row(k, 0, null)))
+          .withMessageContaining("nothing shows which row");
+    }
+    server.sql("DELETE FROM t WHERE k = 'a'");
+    assertThat(publish(row("a", 0, null))).containsExactly("b|0|1", "b|1|100");
+  }
+
+  @Test
+  void aKeyThatIsLookedUpDoesNotDeleteTheRowThatItWouldNameNow() throws IOException {
+    create("t", "NEW.d = (SELECT d FROM today)");
+    server.sql("CREATE TABLE today AS SELECT 1 AS d");
+    publish(row("a", 0, 1));
+    server.sql("UPDATE today SET d = 2; INSERT INTO t VALUES ('a', 2, 2)");
+    assertThatIOException()
+        .isThrownBy(() -> publish(row("a", 0, null)))
+        .withMessageContaining("nothing shows which row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NEW.k := lower(btrim(NEW.k, ' ;')); NEW.updated_at := now()",
+        "NEW.v = abs(NEW.v); /* NEW.v */ NEW.\"k\" = lower(trim(BOTH FROM new.k))::text",
+        "IF NEW.v IS NULL THEN NEW.v = 0; END IF; IF TG_OP = 'INSERT' THEN NEW.k = lower(NEW.k);"
+            + " END IF"
+      })
+  void anySpellingDeletesARowWhoseKeyIsMadeOfTheKeyAlone(String trigger) throws IOException {
+    create("t", trigger);
+    server.sql(
+        """
+        ALTER TABLE t ADD updated_at timestamptz, ADD note text, ADD words tsvector;
+        CREATE FUNCTION g() RETURNS trigger LANGUAGE plpgsql
+          AS 'DECLARE n int = NEW.v; BEGIN SELECT n + 1 INTO NEW.note; RETURN NEW; END';
+        CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION g();
+        CREATE TRIGGER h BEFORE INSERT ON t FOR EACH ROW
+          EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.simple', k);
+        INSERT INTO t VALUES ('ann', 0, 1)
+        """);
+    assertThat(publish(row("Bob", 0, 2))).hasSize(2);
+    assertThat(publish(row("Ann", 0, null), row("BOB", 0, null), row("Cy", 0, null))).isEmpty();
+  }
+
+  @Test
+  void aKeyDeletesItsOwnRowUnderATriggerWhoseCodeProvesNothing() throws IOException {
+    create("t", "SELECT lower(NEW.k) INTO NEW.k FROM pg_am LIMIT 1");
+    publish(row("Ann", 0, 1), row("Bob", 0, 2), row("Cy", 0, 3));
+    assertThat(
+            publish(
+                row("Ann", 0, null), row("Ann", 0, null), row("bob", 0, null), row("Di", 0, null)))
+        .containsExactly("cy|0|3");
+  }
 }
