@@ -139,7 +139,8 @@ final class TriggerCode {
       String name = found.group();
       if (SYNTAX.contains(name) || code.startsWith(": : ", found.start() - 4)) {
         continue;
-      } else if (!code.startsWith(" (", found.end())
+      }
+      if (!code.startsWith(" (", found.end())
           || Sql.texts(
                   connection,
                   "SELECT 1 FROM pg_proc WHERE proname = ? HAVING bool_and(provolatile = 'i' OR"
