@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ordinary</artifactId>
-  <description>Four pipelines from Kafka to Kafka, written as a Flink team would, for bench/suite/run.</description>
+  <description>Pipelines written as a Flink team would, for bench/suite/run.</description>
 
   <properties>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:UnannotatedSubPackages=dev.reprise.bench.ordinary.wire</errorprone>

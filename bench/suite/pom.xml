@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>reprise-suite</artifactId>
-  <description>Times six pipelines beside Flink, with the traffic and the checkers of the four that use Kafka.</description>
+  <description>Times pipelines beside Flink, with the traffic and the checkers of those in bench/ordinary.</description>
 
   <properties>
     <errorprone>-Xplugin:ErrorProne -XepOpt:NullAway:UnannotatedSubPackages=dev.reprise.bench.ordinary.wire</errorprone>

@@ -144,8 +144,8 @@ public final class Bench implements Callable<Integer> {
 
   @Mixin RunOptions run = new RunOptions();
 
-  /** What the input folder describes in place of files. Whoever made it checks the output. */
-  @Nullable TopicJob topics;
+  /** The job that the input folder describes, if any. Whoever made it checks the output. */
+  @Nullable SuiteJob suiteJob;
 
   public static void main(String[] args) {
     RunOptions.main(new Bench(), args);
@@ -183,8 +183,8 @@ public final class Bench implements Callable<Integer> {
     pipeline = Reference.of(in);
     var meta = Json.MAPPER.readTree(Folders.meta(in).toFile());
     long events = meta.path("scans").asLong();
-    topics = Json.MAPPER.convertValue(meta.get(TopicJob.FIELD), TopicJob.class);
-    run.unchecked |= topics != null;
+    suiteJob = Json.MAPPER.convertValue(meta.get(SuiteJob.FIELD), SuiteJob.class);
+    run.unchecked |= suiteJob != null;
     int tasks = run.tasks();
     System.out.printf(
         Locale.ROOT,
@@ -197,7 +197,7 @@ public final class Bench implements Callable<Integer> {
         run.epoch.toMillis());
     Path out = Files.createDirectories(work.output());
     OutputCheck check = nexmark == null ? OutputCheck.of(in, out, events) : OutputCheck.digest(out);
-    if (drain && topics == null) {
+    if (drain && suiteJob == null) {
       check.drainOn(cores.others());
     }
     Programs.run(
@@ -278,15 +278,18 @@ public final class Bench implements Callable<Integer> {
     if (nexmark != null) {
       command.addAll(List.of("--nexmark", nexmark.toString()));
     }
-    if (topics != null) {
+    if (suiteJob != null) {
       command.addAll(
           List.of(
               "--ordinary",
-              topics.name(),
-              "--kafka",
-              topics.brokers(),
+              suiteJob.name(),
+              "--compression",
+              suiteJob.compression(),
               "--prefix",
-              topics.prefix()));
+              suiteJob.prefix()));
+      if (!suiteJob.brokers().isEmpty()) {
+        command.addAll(List.of("--kafka", suiteJob.brokers()));
+      }
     }
     if (engine == Engine.FLINK_ROCKSDB) {
       command.addAll(List.of("--state", "rocksdb"));

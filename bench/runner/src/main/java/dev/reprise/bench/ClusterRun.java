@@ -127,13 +127,13 @@ final class ClusterRun {
   }
 
   private Job job(Path in) throws IOException {
-    TopicJob topics = options.topics;
-    if (topics != null) {
+    SuiteJob suiteJob = options.suiteJob;
+    if (suiteJob != null) {
       return options.run.job(
           Programs.inHome("bench/ordinary/target/ordinary-with-libraries.jar"),
-          Map.of("job", topics.name()),
-          topics.inputUrls(),
-          topics.outputUrls());
+          Map.of("job", suiteJob.name()),
+          suiteJob.inputUrls(in),
+          suiteJob.outputUrls());
     }
     boolean reference = options.nexmark == null;
     String jar =

@@ -20,7 +20,7 @@ import dev.reprise.bench.ordinary.wire.Purchase;
 import dev.reprise.bench.ordinary.wire.Ranking;
 import java.util.ArrayList;
 
-/** Four pipelines that nobody has tuned. Choose one with {@code --set job=NAME}. */
+/** Pipelines as a Flink team would write them. Choose one with {@code --set job=NAME}. */
 public final class OrdinaryPipelines implements PipelineDefinition {
   private static final StateField<MapState<String, Long>> SALES =
       StateField.map("sales", String.class, Long.class);
@@ -28,12 +28,14 @@ public final class OrdinaryPipelines implements PipelineDefinition {
 
   @Override
   public void define(Pipeline pipeline) {
-    switch (pipeline.parameter("job")) {
+    String job = pipeline.parameter("job");
+    switch (job) {
       case "visits" -> visits(pipeline);
       case "enrich" -> enrich(pipeline);
       case "join" -> join(pipeline);
       case "topn" -> topN(pipeline);
-      default -> throw new IllegalArgumentException("job is visits, enrich, join or topn");
+      case "exams" -> new Exams().define(pipeline);
+      default -> throw new IllegalArgumentException("no pipeline is called " + job);
     }
   }
 

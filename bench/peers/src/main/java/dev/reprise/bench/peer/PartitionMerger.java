@@ -65,9 +65,12 @@ public final class PartitionMerger<T> implements Closeable {
   }
 
   public static List<Position> start(Path input, Regions regions) {
+    return start(Folders.partitions(input).stream().map(Path::toFile).toList(), regions);
+  }
+
+  public static List<Position> start(List<File> files, Regions regions) {
     var positions = new ArrayList<Position>();
-    Folders.partitions(input).stream()
-        .map(Path::toFile)
+    files.stream()
         .sorted(Comparator.comparingLong(File::length))
         .flatMap(file -> Collections.nCopies(regions == null ? 1 : regions.count(), file).stream())
         .forEach(file ->

@@ -16,7 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Rounds of {@code bench/run} on each of six pipelines. */
+/** Rounds of {@code bench/run} on each pipeline of the suite. */
 @Command(
     name = "bench/suite/run",
     sortOptions = false,
@@ -36,7 +36,20 @@ public final class Suite implements Callable<Integer> {
   /** The millions of events that keep two cores of Reprise busy for a minute or more. */
   private static final Map<String, Integer> MILLIONS =
       Map.of(
-          "parcel-eta", 64, "order-ledger", 20, "visits", 40, "enrich", 40, "join", 50, "topn", 40);
+          "parcel-eta",
+          64,
+          "order-ledger",
+          20,
+          "visits",
+          40,
+          "enrich",
+          40,
+          "join",
+          50,
+          "topn",
+          40,
+          "exams",
+          40);
 
   @Option(names = "--only", split = ",", paramLabel = "NAME", description = "The pipelines.")
   List<String> pipelines =
@@ -62,6 +75,12 @@ public final class Suite implements Callable<Integer> {
       paramLabel = "N|LIST",
       description = "The engines' cores, as for bench/run.")
   String coreList = "2";
+
+  @Option(
+      names = "--compression",
+      paramLabel = "TYPE",
+      description = "That of Kafka's inputs and outputs, such as lz4.")
+  String compression = "none";
 
   @Option(
       names = "--work",
@@ -105,31 +124,35 @@ public final class Suite implements Callable<Integer> {
 
   private void time(String pipeline, Path dir, SuiteTable table) throws Exception {
     int events = (int) (MILLIONS.getOrDefault(pipeline, 0) * 1e6 * scale);
-    Cores cores = Cores.parse(coreList);
     Path in = dir.resolve("in");
-    try (TopicBed topics =
-        Workload.NAMES.contains(pipeline)
-            ? new TopicBed(
-                pipeline, seed, events, 2 * cores.count(), dir.resolve("broker"), cores.others())
-            : null) {
-      if (topics == null) {
+    try (WorkloadBed bed = Workload.NAMES.contains(pipeline) ? bed(pipeline, events, in) : null) {
+      if (bed == null) {
         bench("", "--pipeline", pipeline, "--scans", events, "--seed", seed, "--save-input", in);
       }
       for (int run = 0; run < rounds * variants.size(); run++) {
         int turn = run % variants.size();
         int variant = run / variants.size() % 2 == 0 ? turn : variants.size() - 1 - turn;
-        if (topics != null) {
-          topics.prepare(in);
+        if (bed != null) {
+          bed.prepare();
         }
         String report =
             bench(variants.get(variant), "--in", in, "--work", dir, "--cores", coreList, "--drain");
-        if (topics != null) {
-          topics.check();
+        if (bed != null) {
+          bed.check();
         }
         System.err.printf("%s %c is right: %s%n", pipeline, 'A' + variant, report);
         table.add(pipeline, variant, report);
       }
     }
+  }
+
+  private WorkloadBed bed(String pipeline, int events, Path in) throws Exception {
+    Workload workload = Workload.named(pipeline, seed, events);
+    Cores cores = Cores.parse(coreList);
+    int partitions = 2 * cores.count();
+    return workload.usesKafka()
+        ? new TopicBed(pipeline, workload, events, partitions, in, cores.others(), compression)
+        : new FolderBed(pipeline, workload, events, partitions, in);
   }
 
   /** Returns its own lines as one. Those of other programs are indented. */

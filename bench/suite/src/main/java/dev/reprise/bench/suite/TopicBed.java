@@ -1,13 +1,10 @@
 package dev.reprise.bench.suite;
 
 import dev.reprise.bench.Cores;
-import dev.reprise.bench.TopicJob;
-import dev.reprise.bench.referee.Folders;
+import dev.reprise.bench.SuiteJob;
 import dev.reprise.faults.kafka.Brokers;
 import dev.reprise.faults.kafka.Kafka;
-import dev.reprise.store.Json;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,25 +16,36 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** A broker of its own that holds one workload's input, for any number of runs. */
-final class TopicBed implements AutoCloseable {
+final class TopicBed implements WorkloadBed {
   private final String name;
   private final Workload workload;
   private final int events;
   private final int partitions;
+  private final Path in;
+  private final String compression;
   private final Brokers broker;
   private final Kafka kafka;
   private final long bytes;
   private int runs;
 
-  TopicBed(String name, long seed, int events, int partitions, Path dir, Cores cores)
+  TopicBed(
+      String name,
+      Workload workload,
+      int events,
+      int partitions,
+      Path in,
+      Cores cores,
+      String compression)
       throws IOException, InterruptedException, ExecutionException {
     this.name = name;
     this.events = events;
     this.partitions = partitions;
-    workload = Workload.named(name, seed, events);
+    this.workload = workload;
+    this.in = in;
+    this.compression = compression;
     broker =
         new Brokers(
-            dir,
+            in.resolveSibling("broker"),
             1,
             Brokers.Controller.WITHIN,
             Duration.ofMinutes(1),
@@ -61,6 +69,8 @@ final class TopicBed implements AutoCloseable {
             broker.address(),
             "batch.size",
             64 << 10,
+            "compression.type",
+            compression,
             "linger.ms",
             50,
             "enable.metrics.push",
@@ -80,22 +90,20 @@ final class TopicBed implements AutoCloseable {
     return sent[0];
   }
 
-  /**
-   * Makes new topics for the outputs, and describes the run in a folder for {@code bench/run --in}.
-   */
-  void prepare(Path in) throws IOException, ExecutionException, InterruptedException {
+  @Override
+  public void prepare() throws IOException, ExecutionException, InterruptedException {
     runs++;
     for (String topic : outputTopics()) {
       kafka.create(topic, partitions);
     }
-    var job = new TopicJob(name, broker.address(), workload.inputs(), workload.outputs(), prefix());
-    Files.write(
-        Folders.meta(Files.createDirectories(in)),
-        Json.bytes(Map.of("scans", events, "bytes", bytes, TopicJob.FIELD, job)));
+    var job =
+        new SuiteJob(
+            name, broker.address(), compression, workload.inputs(), workload.outputs(), prefix());
+    WorkloadBed.describe(in, job, events, bytes);
   }
 
-  /** Throws unless the last run's output is right, and then deletes it. */
-  void check() throws IOException, ExecutionException, InterruptedException {
+  @Override
+  public void check() throws IOException, ExecutionException, InterruptedException {
     workload.check((output, each) ->
         kafka.read(prefix() + output, true, message -> each.accept(message.value())));
     kafka.admin().deleteTopics(outputTopics()).all().get();

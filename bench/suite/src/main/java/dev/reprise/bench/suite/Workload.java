@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * code.
  */
 interface Workload {
-  List<String> NAMES = List.of("visits", "enrich", "join", "topn");
+  List<String> NAMES = List.of("visits", "enrich", "join", "topn", "exams");
 
   /** The committed messages of a run. */
   interface Published {
@@ -29,8 +29,14 @@ interface Workload {
       case "enrich" -> new EnrichWorkload(seed, events);
       case "join" -> new JoinWorkload(seed, events);
       case "topn" -> new TopNWorkload(seed, events);
+      case "exams" -> new ExamsWorkload(seed, events);
       default -> throw new IllegalArgumentException("no pipeline is called " + name);
     };
+  }
+
+  /** Whether its inputs and outputs are topics. Otherwise they are folders of JSON lines. */
+  default boolean usesKafka() {
+    return true;
   }
 
   List<String> inputs();

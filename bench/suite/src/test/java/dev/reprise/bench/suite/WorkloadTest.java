@@ -19,7 +19,7 @@ class WorkloadTest {
   private static final int EVENTS = 10_000;
 
   @ParameterizedTest
-  @ValueSource(strings = {"visits", "enrich"})
+  @ValueSource(strings = {"visits", "enrich", "exams"})
   void onlyTheRightOutputPasses(String name) throws IOException {
     Workload workload = Workload.named(name, 7, EVENTS);
     Map<String, List<String>> outputs = new HashMap<>();
@@ -28,23 +28,27 @@ class WorkloadTest {
       for (int event = 0; event < EVENTS; event++) {
         workload.make(event, (_, message) -> text.append(new String(message, UTF_8)).append('\n'));
       }
-      test.sendLines(PageView.TOPIC, text.toString()).finish();
+      test.sendLines(workload.inputs().getFirst(), text.toString()).finish();
       workload.outputs().forEach(it -> outputs.put(it, new ArrayList<>(test.lines(it))));
     }
     Workload.Published published =
         (output, each) -> outputs.get(output).forEach(it -> each.accept(it.getBytes(UTF_8)));
     workload.check(published);
 
-    List<String> right = outputs.get("out");
     List<Consumer<List<String>>> faults =
         List.of(
             List::removeLast,
             lines -> lines.add(lines.getFirst()),
-            lines -> lines.set(0, lines.getFirst().replace("dwell_ms\":", "dwell_ms\":1")));
-    for (var fault : faults) {
-      outputs.put("out", new ArrayList<>(right));
-      fault.accept(outputs.get("out"));
-      Assertions.assertThatIOException().isThrownBy(() -> workload.check(published));
+            lines -> lines.set(0, lines.getFirst().replaceFirst("(.*\":)(\\d)", "$11$2")));
+    for (String output : workload.outputs()) {
+      List<String> right = List.copyOf(outputs.getOrDefault(output, List.of()));
+      for (var fault : faults) {
+        List<String> wrong = new ArrayList<>(right);
+        fault.accept(wrong);
+        outputs.put(output, wrong);
+        Assertions.assertThatIOException().isThrownBy(() -> workload.check(published));
+      }
+      outputs.put(output, right);
     }
   }
 }

@@ -38,6 +38,7 @@ public final class FlinkRun {
     String kafka = options.get("kafka", "", String::valueOf);
     String ordinary = options.get("ordinary", "", String::valueOf);
     String prefix = options.get("prefix", "", String::valueOf);
+    String compression = options.get("compression", "none", String::valueOf);
     boolean plain = options.flag("plain");
     Path out = options.emptyFolder("out");
 
@@ -54,7 +55,7 @@ public final class FlinkRun {
     Configuration config = Configuration.fromMap(settings);
     var env = new StreamExecutionEnvironment(config);
     if (!ordinary.isEmpty()) {
-      new OrdinaryJobs(env, new KafkaEnds(kafka, "none"), prefix).define(ordinary);
+      new OrdinaryJobs(env, new KafkaEnds(kafka, compression), in, prefix).define(ordinary);
     } else if (Reference.of(in) == Reference.ORDER_LEDGER) {
       OrderJob.define(env, in, out, plain);
     } else if (nexmark == 0) {
@@ -62,7 +63,7 @@ public final class FlinkRun {
           env,
           kafka.isEmpty()
               ? new FlinkPipeline.Folders(PartitionMerger.start(in), out.toUri().toString())
-              : new KafkaEnds(kafka, "none"),
+              : new KafkaEnds(kafka, compression),
           plain);
     } else {
       NexmarkJobs.define(env, nexmark, in, out);

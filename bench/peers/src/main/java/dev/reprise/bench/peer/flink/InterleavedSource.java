@@ -6,6 +6,7 @@ import dev.reprise.bench.peer.PartitionMerger.Position;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.flink.api.common.eventtime.Watermark;
@@ -119,6 +120,10 @@ final class InterleavedSource<T>
     public CompletableFuture<Void> isAvailable() {
       return assigned;
     }
+
+    /** The merger keeps its own partitions together. */
+    @Override
+    public void pauseOrResumeSplits(Collection<String> pause, Collection<String> resume) {}
 
     @Override
     public void notifyNoMoreSplits() {

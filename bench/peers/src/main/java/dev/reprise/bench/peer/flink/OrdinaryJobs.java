@@ -18,6 +18,7 @@ import dev.reprise.bench.ordinary.wire.Line;
 import dev.reprise.bench.ordinary.wire.Purchase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import org.apache.flink.api.common.eventtime.SerializableTimestampAssigner;
@@ -47,7 +48,7 @@ import org.apache.flink.util.Collector;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** The pipelines of bench/ordinary, on the same classes, with Flink's stock parts. */
-record OrdinaryJobs(StreamExecutionEnvironment env, KafkaEnds kafka, String prefix) {
+record OrdinaryJobs(StreamExecutionEnvironment env, KafkaEnds kafka, Path in, String prefix) {
   private static final ObjectReader CLICKS = new ObjectMapper().readerFor(Click.class);
   private static final ObjectWriter JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).writer();
@@ -97,6 +98,7 @@ record OrdinaryJobs(StreamExecutionEnvironment env, KafkaEnds kafka, String pref
               read("purchases", new Purchases(), (it, _) -> it.f1)
                   .keyBy(it -> it.f0, Types.STRING)
                   .process(new Rank()));
+      case "exams" -> ExamsJob.define(new JsonFolders(env, in, prefix));
       default -> throw new IllegalArgumentException("no pipeline is called " + name);
     }
   }
