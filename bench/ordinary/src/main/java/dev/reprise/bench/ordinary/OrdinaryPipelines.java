@@ -12,6 +12,8 @@ import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
+import dev.reprise.bench.ordinary.heldout.Royalties;
+import dev.reprise.bench.ordinary.heldout.Traces;
 import dev.reprise.bench.ordinary.wire.AdClick;
 import dev.reprise.bench.ordinary.wire.Attributed;
 import dev.reprise.bench.ordinary.wire.Impression;
@@ -35,6 +37,8 @@ public final class OrdinaryPipelines implements PipelineDefinition {
       case "join" -> join(pipeline);
       case "topn" -> topN(pipeline);
       case "exams" -> new Exams().define(pipeline);
+      case "traces" -> new Traces().define(pipeline);
+      case "royalties" -> new Royalties().define(pipeline);
       default -> throw new IllegalArgumentException("no pipeline is called " + job);
     }
   }

@@ -1,7 +1,6 @@
 package dev.reprise.bench.suite;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.util.HashMap;
@@ -25,7 +24,7 @@ record ExamsWorkload(long seed, int events) implements Workload {
           + "\",\"ts\":"
           + time
           + ",\"marks\":"
-          + json(marks)
+          + Workload.json(marks)
           + "}";
     }
   }
@@ -35,7 +34,7 @@ record ExamsWorkload(long seed, int events) implements Workload {
     long papers;
 
     Tally line() {
-      return Tally.of("{\"papers\":" + papers + ",\"marks\":" + json(marks) + "}");
+      return Tally.of("{\"papers\":" + papers + ",\"marks\":" + Workload.json(marks) + "}");
     }
   }
 
@@ -93,11 +92,5 @@ record ExamsWorkload(long seed, int events) implements Workload {
         .tally("subjects")
         .expect(
             "subjects", sheets.values().stream().map(Totals::line).reduce(Tally.NONE, Tally::plus));
-  }
-
-  private static String json(Map<String, Long> marks) {
-    return marks.entrySet().stream()
-        .map(it -> "\"" + it.getKey() + "\":" + it.getValue())
-        .collect(joining(",", "{", "}"));
   }
 }

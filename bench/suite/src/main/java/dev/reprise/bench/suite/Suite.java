@@ -49,7 +49,11 @@ public final class Suite implements Callable<Integer> {
           "topn",
           40,
           "exams",
-          40);
+          40,
+          "traces",
+          12,
+          "royalties",
+          12);
 
   @Option(names = "--only", split = ",", paramLabel = "NAME", description = "The pipelines.")
   List<String> pipelines =

@@ -2,15 +2,17 @@ package dev.reprise.bench.suite;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * A pipeline's input, and a check of its output that uses neither an engine nor the pipeline's
  * code.
  */
 interface Workload {
-  List<String> NAMES = List.of("visits", "enrich", "join", "topn", "exams");
+  List<String> NAMES = List.of("visits", "enrich", "join", "topn", "exams", "traces", "royalties");
 
   /** The committed messages of a run. */
   interface Published {
@@ -30,8 +32,17 @@ interface Workload {
       case "join" -> new JoinWorkload(seed, events);
       case "topn" -> new TopNWorkload(seed, events);
       case "exams" -> new ExamsWorkload(seed, events);
+      case "traces" -> new TracesWorkload(seed, events);
+      case "royalties" -> new RoyaltiesWorkload(seed, events);
       default -> throw new IllegalArgumentException("no pipeline is called " + name);
     };
+  }
+
+  /** A JSON object, whose values print themselves as JSON. */
+  static String json(Map<?, ?> map) {
+    return map.entrySet().stream()
+        .map(it -> "\"" + it.getKey() + "\":" + it.getValue())
+        .collect(Collectors.joining(",", "{", "}"));
   }
 
   /** Whether its inputs and outputs are topics. Otherwise they are folders of JSON lines. */

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import dev.reprise.bench.peer.PartitionMerger;
 import java.io.File;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.serialization.Encoder;
@@ -17,15 +16,12 @@ import org.apache.flink.streaming.api.functions.sink.filesystem.rollingpolicies.
 
 /** Folders of JSON lines as the ends of an ordinary pipeline, with POJO serializers. */
 record JsonFolders(StreamExecutionEnvironment env, Path in, String prefix) {
-  /** Readers stay this near each other in event time, which keeps state small. */
-  private static final Duration DRIFT = Duration.ofMinutes(2);
 
   <T> DataStream<T> read(String input, Class<T> type, PartitionMerger.Decoder<T> decoder) {
     List<File> files = List.of(in.resolve(input).toFile().listFiles());
     return env.fromSource(
         new InterleavedSource<>(PartitionMerger.start(files, null), decoder),
-        WatermarkStrategy.<T>noWatermarks()
-            .withWatermarkAlignment(input, DRIFT, Duration.ofMillis(200)),
+        OrdinaryJobs.aligned(WatermarkStrategy.noWatermarks()),
         input,
         Types.POJO(type));
   }

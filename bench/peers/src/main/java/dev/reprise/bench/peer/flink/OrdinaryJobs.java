@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.reprise.bench.ordinary.Attribution;
 import dev.reprise.bench.ordinary.Click;
 import dev.reprise.bench.ordinary.Profile;
@@ -53,12 +54,14 @@ record OrdinaryJobs(StreamExecutionEnvironment env, KafkaEnds kafka, Path in, St
   private static final ObjectWriter JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).writer();
 
+  static final ObjectWriter SORTED_JSON = JSON.with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
+
   void define(String name) {
     switch (name) {
       case "visits" ->
           write(
               "out",
-              new AsJson<>(),
+              new AsJson<>(JSON),
               clicks()
                   .keyBy(it -> it.eventId)
                   .process(new Dedup())
@@ -68,8 +71,8 @@ record OrdinaryJobs(StreamExecutionEnvironment env, KafkaEnds kafka, Path in, St
       case "enrich" -> {
         DataStream<Scored> scored =
             clicks().map(Click::clean).keyBy(it -> it.userId).process(new Score());
-        write("alerts", new AsJson<>(), scored.filter(it -> it.repeat));
-        write("out", new AsJson<>(), scored);
+        write("alerts", new AsJson<>(JSON), scored.filter(it -> it.repeat));
+        write("out", new AsJson<>(JSON), scored);
       }
       case "join" -> {
         var shown =
@@ -99,6 +102,8 @@ record OrdinaryJobs(StreamExecutionEnvironment env, KafkaEnds kafka, Path in, St
                   .keyBy(it -> it.f0, Types.STRING)
                   .process(new Rank()));
       case "exams" -> ExamsJob.define(new JsonFolders(env, in, prefix));
+      case "traces" -> TracesJob.define(this);
+      case "royalties" -> RoyaltiesJob.define(new JsonFolders(env, in, prefix));
       default -> throw new IllegalArgumentException("no pipeline is called " + name);
     }
   }
@@ -109,11 +114,33 @@ record OrdinaryJobs(StreamExecutionEnvironment env, KafkaEnds kafka, Path in, St
 
   private <T> DataStream<T> read(
       String topic, DeserializationSchema<T> format, SerializableTimestampAssigner<T> time) {
+    return source(topic, format, watermarks(time));
+  }
+
+  private <T> DataStream<T> source(
+      String topic, DeserializationSchema<T> format, WatermarkStrategy<T> watermarks) {
     return env.fromSource(
-        kafka.source(topic, KafkaRecordDeserializationSchema.valueOnly(format)),
-        WatermarkStrategy.<T>forBoundedOutOfOrderness(Duration.ofSeconds(5))
-            .withTimestampAssigner(time),
-        topic);
+        kafka.source(topic, KafkaRecordDeserializationSchema.valueOnly(format)), watermarks, topic);
+  }
+
+  <T> DataStream<T> readAligned(
+      String topic, DeserializationSchema<T> format, SerializableTimestampAssigner<T> time) {
+    return source(topic, format, aligned(watermarks(time)));
+  }
+
+  private static <T> WatermarkStrategy<T> watermarks(SerializableTimestampAssigner<T> time) {
+    return WatermarkStrategy.<T>forBoundedOutOfOrderness(Duration.ofSeconds(5))
+        .withTimestampAssigner(time);
+  }
+
+  /** Keeps all readers near each other in event time, so that state stays small. */
+  static <T> WatermarkStrategy<T> aligned(WatermarkStrategy<T> watermarks) {
+    return watermarks.withWatermarkAlignment("all", Duration.ofMinutes(2), Duration.ofMillis(200));
+  }
+
+  /** Writes JSON in which maps are in the order of their keys, as Reprise's are. */
+  <T> void writeSorted(String output, DataStream<T> stream) {
+    write(output, new AsJson<>(SORTED_JSON), stream);
   }
 
   private <T> void write(String output, SerializationSchema<T> format, DataStream<T> stream) {
@@ -122,11 +149,11 @@ record OrdinaryJobs(StreamExecutionEnvironment env, KafkaEnds kafka, Path in, St
         stream, topic, (value, _, _) -> new ProducerRecord<>(topic, format.serialize(value)));
   }
 
-  private static final class AsJson<T> implements SerializationSchema<T> {
+  private record AsJson<T>(ObjectWriter json) implements SerializationSchema<T> {
     @Override
     public byte[] serialize(T value) {
       try {
-        return JSON.writeValueAsBytes(value);
+        return json.writeValueAsBytes(value);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
