@@ -58,6 +58,9 @@ final class FolderBed implements WorkloadBed {
 
   @Override
   public void prepare() throws IOException {
+    if (Files.exists(out)) {
+      Folders.delete(out); // A failed run left it.
+    }
     String prefix = Files.createDirectories(out) + "/";
     var job = new SuiteJob(name, "", "none", workload.inputs(), workload.outputs(), prefix);
     WorkloadBed.describe(in, job, events, bytes);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -93,6 +94,19 @@ public final class Suite implements Callable<Integer> {
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(
+      names = "--broker-work",
+      paramLabel = "DIR",
+      description = "Where to make the folder for topics, if not under --work.")
+  @Nullable Path brokerParent;
+
+  @Option(
+      names = "--headroom",
+      paramLabel = "GB",
+      description =
+          "Start a run only when this much memory is free, for suites that share a machine.")
+  int headroom;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
@@ -100,6 +114,8 @@ public final class Suite implements Callable<Integer> {
 
   @Parameters(paramLabel = "VARIANT", description = "Options of bench/run, after --.")
   List<String> variants = List.of("", "--engine flink");
+
+  private boolean failed;
 
   public static void main(String[] args) {
     System.exit(new CommandLine(new Suite()).execute(args));
@@ -113,49 +129,84 @@ public final class Suite implements Callable<Integer> {
     }
     var table = new SuiteTable(variants);
     for (String pipeline : pipelines) {
-      Path dir =
-          Files.createTempDirectory(Files.createDirectories(parent), "reprise-suite-")
-              .toAbsolutePath();
+      Path dir = newFolder(parent);
+      Path brokerDir = newFolder(brokerParent == null ? parent : brokerParent);
       try {
-        time(pipeline, dir, table);
+        time(pipeline, dir, brokerDir, table);
       } finally {
         Folders.delete(dir);
+        Folders.delete(brokerDir);
       }
+    }
+    if (failed) {
+      return 1;
     }
     System.out.print(table);
     return 0;
   }
 
-  private void time(String pipeline, Path dir, SuiteTable table) throws Exception {
+  private static Path newFolder(Path parent) throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(parent), "reprise-suite-")
+        .toAbsolutePath();
+  }
+
+  private void time(String pipeline, Path dir, Path brokerDir, SuiteTable table) throws Exception {
     int events = (int) (MILLIONS.getOrDefault(pipeline, 0) * 1e6 * scale);
     Path in = dir.resolve("in");
-    try (WorkloadBed bed = Workload.NAMES.contains(pipeline) ? bed(pipeline, events, in) : null) {
+    try (WorkloadBed bed =
+        Workload.NAMES.contains(pipeline) ? bed(pipeline, events, in, brokerDir) : null) {
       if (bed == null) {
         bench("", "--pipeline", pipeline, "--scans", events, "--seed", seed, "--save-input", in);
       }
       for (int run = 0; run < rounds * variants.size(); run++) {
         int turn = run % variants.size();
         int variant = run / variants.size() % 2 == 0 ? turn : variants.size() - 1 - turn;
-        if (bed != null) {
-          bed.prepare();
+        awaitHeadroom();
+        try {
+          String report = runChecked(variants.get(variant), in, dir, bed);
+          System.err.printf("%s %c is right: %s%n", pipeline, 'A' + variant, report);
+          table.add(pipeline, variant, report);
+        } catch (IOException e) {
+          System.err.printf("%s %c failed: %s%n", pipeline, 'A' + variant, e.getMessage());
+          failed = true;
         }
-        String report =
-            bench(variants.get(variant), "--in", in, "--work", dir, "--cores", coreList, "--drain");
-        if (bed != null) {
-          bed.check();
-        }
-        System.err.printf("%s %c is right: %s%n", pipeline, 'A' + variant, report);
-        table.add(pipeline, variant, report);
       }
     }
   }
 
-  private WorkloadBed bed(String pipeline, int events, Path in) throws Exception {
+  private String runChecked(String variant, Path in, Path dir, @Nullable WorkloadBed bed)
+      throws Exception {
+    if (bed != null) {
+      bed.prepare();
+    }
+    String report = bench(variant, "--in", in, "--work", dir, "--cores", coreList, "--drain");
+    if (bed != null) {
+      bed.check();
+    }
+    return report;
+  }
+
+  private void awaitHeadroom() throws IOException, InterruptedException {
+    while (freeGb() < headroom) {
+      System.err.println("waiting for free memory");
+      Thread.sleep(5000);
+    }
+  }
+
+  private static long freeGb() throws IOException {
+    return Files.readAllLines(Path.of("/proc/meminfo")).stream()
+        .filter(line -> line.startsWith("MemAvailable:"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 20)
+        .sum();
+  }
+
+  private WorkloadBed bed(String pipeline, int events, Path in, Path brokerDir) throws Exception {
     Workload workload = Workload.named(pipeline, seed, events);
     Cores cores = Cores.parse(coreList);
     int partitions = 2 * cores.count();
     return workload.usesKafka()
-        ? new TopicBed(pipeline, workload, events, partitions, in, cores.others(), compression)
+        ? new TopicBed(
+            pipeline, workload, events, partitions, in, brokerDir, cores.others(), compression)
         : new FolderBed(pipeline, workload, events, partitions, in);
   }
 

@@ -34,6 +34,7 @@ final class TopicBed implements WorkloadBed {
       int events,
       int partitions,
       Path in,
+      Path dir,
       Cores cores,
       String compression)
       throws IOException, InterruptedException, ExecutionException {
@@ -45,7 +46,7 @@ final class TopicBed implements WorkloadBed {
     this.compression = compression;
     broker =
         new Brokers(
-            in.resolveSibling("broker"),
+            dir,
             1,
             Brokers.Controller.WITHIN,
             Duration.ofMinutes(1),

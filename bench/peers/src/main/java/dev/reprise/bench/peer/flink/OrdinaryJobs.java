@@ -76,12 +76,12 @@ record OrdinaryJobs(StreamExecutionEnvironment env, KafkaEnds kafka, Path in, St
       }
       case "join" -> {
         var shown =
-            read(
+            readAligned(
                 "impressions",
                 AvroDeserializationSchema.forSpecific(Impression.class),
                 (it, _) -> it.getTs());
         var clicked =
-            read(
+            readAligned(
                 "adclicks",
                 AvroDeserializationSchema.forSpecific(AdClick.class),
                 (it, _) -> it.getTs());
