@@ -4,7 +4,7 @@ The manual had these until they were [taken again for the release](figures-of-0.
 
 ## Throughput
 
-Commit `496ed0fd` and Flink 2.3 ran the [six pipelines](../bench/README.md#six-pipelines-beside-flink) in turn, three times, on a virtual machine of 32 AMD EPYC cores. Each engine had two cores, and the six ran side by side, with the
+Commit `496ed0fd` and Flink 2.3 ran the [six pipelines](../bench/README.md#the-suite-beside-flink) in turn, three times, on a virtual machine of 32 AMD EPYC cores. Each engine had two cores, and the six ran side by side, with the
 runs of [Freshness](#freshness) on other cores. Every operator was recorded, with no gaps, and every output was right. Times are CPU nanoseconds an event. Reprise's runs lasted only 27 to 66 s, so warming up is a large part of them.
 
 | Pipeline | Reprise | Flink | Flink's median over Reprise's | Logs, as a share of the input |
