@@ -50,7 +50,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +62,6 @@ public final class ClusterClient implements AutoCloseable {
   private static final long MAX_JAR_BYTES = 512 << 20;
   private static final long PULSE_AGE_MILLIS = 2_000;
   private static final int UPGRADE_TRIES = 4;
-  private static final int MAX_DEFAULT_PARALLELISM = 8;
 
   private final Store store;
   private final NodeCalls calls;
@@ -741,18 +739,6 @@ public final class ClusterClient implements AutoCloseable {
       store.put(code.name(), ByteBuffer.wrap(jar));
     }
     return code;
-  }
-
-  /** A task for each core, counting once the cores of nodes that share a host. */
-  int defaultParallelism() throws IOException {
-    int cores =
-        nodes().stream()
-            .collect(Collectors.toMap(Member::host, Member::cores, Math::max))
-            .values()
-            .stream()
-            .mapToInt(Integer::intValue)
-            .sum();
-    return Math.clamp(cores, 1, MAX_DEFAULT_PARALLELISM);
   }
 
   static void checkJar(Path jar) throws IOException {

@@ -71,7 +71,8 @@ final class Submitter {
           "the name %s is taken, and its captures are kept under it; choose another"
               .formatted(job.name()));
     }
-    int parallelism = job.parallelism() > 0 ? job.parallelism() : client.defaultParallelism();
+    int parallelism =
+        job.parallelism() > 0 ? job.parallelism() : DefaultParallelism.on(client.nodes());
     Plan plan = client.plan(job, parallelism, this::jar, Map.of(), true, Set.of());
     if (!ZoneHistory.zonesOf(plan).isEmpty()) {
       new ZoneSurvey(jar(), job.parameters()).check(client, plan, Map.of());

@@ -77,7 +77,10 @@ public final class SubmitCommand implements Callable<Integer> {
       paramLabel = "N",
       converter = Parallelism.Converter.class,
       description =
-          "Tasks for each operator." + Parallelism.AUTO + " Default: one for each core, up to 8.")
+          "Tasks for each operator."
+              + Parallelism.AUTO
+              + " Default: four for each machine, up to 32. On a single machine, one for each core,"
+              + " up to 8.")
   Parallelism parallelism = Parallelism.DEFAULT;
 
   @Option(
