@@ -30,6 +30,11 @@ public record FileAnswers(Feed feed, Set<String> fresh, Set<String> repeats, Set
     return feed != Feed.UNDECLARED;
   }
 
+  /** Whether the feed was declared to be batches or logs, from feature level 7 on. */
+  boolean isDeclared() {
+    return feed == Feed.BATCHES || feed == Feed.LOGS;
+  }
+
   FileAnswers with(Feed other) {
     return new FileAnswers(other, fresh, repeats, putBack);
   }

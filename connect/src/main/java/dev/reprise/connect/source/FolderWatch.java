@@ -178,9 +178,12 @@ final class FolderWatch {
     return answers.alwaysNew();
   }
 
-  /** Whether a file that comes with the bytes of one that goes may be that one, renamed. */
-  boolean suspectsCopies() {
-    return !source.remote || answers.feed() == Feed.UNDECLARED || answers.feed() == Feed.EITHER;
+  /**
+   * Whether a file that comes with this one's bytes as it goes may be this one, renamed. A declared
+   * feed may delete an object as it puts an equal one, but not before its records are committed.
+   */
+  private boolean suspectsCopiesOf(FollowedFile file) {
+    return !source.remote || !answers.isDeclared() || file.read.offset() > file.offsetAtBarrier;
   }
 
   boolean isOnlyAppendedTo() {
@@ -268,11 +271,11 @@ final class FolderWatch {
     // Logs may have been rotated to a hidden folder.
     judge(listAfter(cameAt - listing.nanos > 0 ? cameAt : listing.nanos, isOnlyAppendedTo()));
     formerNames.barrier();
-    ToLongFunction<String> alike =
-        suspectsCopies() ? RenamedFiles.alike(listing, source.remote) : _ -> RenamedFiles.ANY_NAME;
+    ToLongFunction<String> alike = RenamedFiles.alike(listing, source.remote);
     for (FollowedFile file : open.values()) {
       if (listing.inputs.containsKey(file.name)) {
-        file.read = file.read.with(file.read.traits().withAlike(alike.applyAsLong(file.name)));
+        long names = suspectsCopiesOf(file) ? alike.applyAsLong(file.name) : RenamedFiles.ANY_NAME;
+        file.read = file.read.with(file.read.traits().withAlike(names));
       }
     }
   }
@@ -383,7 +386,7 @@ final class FolderWatch {
                   || source.remote);
       long since = same ? requireNonNull(was).since : round;
       inputs.put(name, new Listed(entry, since));
-      if (since > settled && suspectsCopies()) {
+      if (since > settled) {
         recent.add(name);
       }
     });
@@ -487,7 +490,7 @@ final class FolderWatch {
       long after =
           source.remote ? Math.min(file.listedInRound, settledRound()) : file.listedInRound;
       Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
-      if (!new FileFate(file, listing, recent, cameSince)
+      if (!new FileFate(file, listing, suspectsCopiesOf(file) ? recent : List.of(), cameSince)
           .stays(seen, arrivals.questionOf(file.name))) {
         return false;
       }
@@ -704,6 +707,7 @@ final class FolderWatch {
     if (barrierRounds.size() > barriersToSettle()) {
       barrierRounds.removeFirst();
     }
+    open.values().forEach(it -> it.offsetAtBarrier = it.read.offset());
     rotated.save();
     return deleted.save();
   }

@@ -54,6 +54,9 @@ final class FollowedFile extends FileReader {
 
   long listedInRound;
 
+  /** What has been read beyond this is surely not committed. */
+  long offsetAtBarrier;
+
   private long grewAt = System.nanoTime();
   private long lookedAt;
   private boolean passingOver;
@@ -72,6 +75,7 @@ final class FollowedFile extends FileReader {
     super(source, name, from);
     this.watch = watch;
     this.before = read;
+    this.offsetAtBarrier = from.offset();
     this.givenUpAt = source.lost.contains(name) ? from.offset() : -1;
     if (givenUpAt >= 0 || watch.seen.wasBegun(name)) {
       forgetEnd();

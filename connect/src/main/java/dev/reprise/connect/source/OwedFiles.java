@@ -40,7 +40,7 @@ final class OwedFiles {
         }
         for (ReadSoFar reached : each.getValue()) {
           if (reached.offset() > 0 || !reached.all()) { // An empty file owes nothing.
-            check(name, reached, seen.wasBegun(name));
+            check(name, reached, seen.wasBegun(name), source.remote && answers.isDeclared());
           }
         }
         if (answers.alwaysNew() && hasSuccessor(name, seen.owedAfterRollback(name))) {
@@ -142,7 +142,9 @@ final class OwedFiles {
         > 1;
   }
 
-  private void check(String name, ReadSoFar reached, boolean begun) throws IOException {
+  /** {@code copiesAreNew} says that an equal object may be another batch, and not this one. */
+  private void check(String name, ReadSoFar reached, boolean begun, boolean copiesAreNew)
+      throws IOException {
     Entry entry = listing.inputs.get(name);
     FileId id = reached.traits().id();
     if (entry != null && hasAll(name, entry, reached)) {
@@ -163,7 +165,7 @@ final class OwedFiles {
       return;
     }
     // What was read is read again under the name that it has now, which may be its old one.
-    String other = nameOf(id);
+    String other = copiesAreNew ? null : nameOf(id);
     if (other != null && !listing.inputs.containsKey(other)) {
       throw FileFate.renamedAway(source, name, other);
     }

@@ -602,6 +602,34 @@ class FollowedFolderTest {
     assertThatThrownBy(run.start(1)::readAll).hasMessageContaining("renamed b");
   }
 
+  @ParameterizedTest
+  @CsvSource({"new,1", "new,2", "rotated,2"})
+  void aRenameBeforeTheCommitStopsADeclaredFeed(String repeats, int tasks) throws IOException {
+    run.url += "&repeats=" + repeats;
+    put("a", "0\n");
+    run.start(tasks).readAll();
+    put("b", "0\n");
+    bucket.delete("a");
+    assertThatThrownBy(() -> run.readAll().commit()).hasMessageContaining("renamed b");
+    assertThatThrownBy(run.start(3)::readAll).hasMessageContaining("lost=a");
+
+    run.url += "&lost=a";
+    assertThat(run.start(1).readAll().commit().committed).containsExactly("0");
+  }
+
+  @Test
+  void soDoesOneBetweenTwoTasksBarriers() throws IOException {
+    run.url += "&repeats=new";
+    put("b", "0\n");
+    run.start(2).readAll().tasks.getFirst().barrier();
+    put("a", "0\n");
+    bucket.delete("b");
+    Followers.Task second = run.tasks.getLast();
+    second.look();
+    second.read(second.partitions().iterator().next(), 10);
+    assertThatThrownBy(run::commit).hasMessageContaining("one file that was renamed");
+  }
+
   @Test
   void objectsAskOnlyIfTheyHaveAnothersRecords() throws IOException {
     run.encoding = new Encoding.Csv(',', "n");
