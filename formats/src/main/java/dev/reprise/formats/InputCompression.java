@@ -17,12 +17,15 @@ public enum InputCompression {
   ZSTD,
   BZIP2;
 
+  private static final String GZIP_START = "\037\213\010";
+  private static final String ZSTD_START = "(\265/\375";
+
   /** What no file of text starts with. */
   private static final Map<String, String> SIGNATURES =
       Map.of(
-          "\037\213\010",
+          GZIP_START,
           "compressed with gzip: end its name in .gz",
-          "(\265/\375",
+          ZSTD_START,
           "compressed with zstd: end its name in .zst",
           "BZh91AY&SY",
           "compressed with bzip2: end its name in .bz2",
@@ -47,9 +50,23 @@ public enum InputCompression {
     };
   }
 
+  /** The compression that a file's first bytes show, if it is one of these. */
+  public static @Nullable InputCompression ofStart(Bytes start) {
+    String text = textOf(start);
+    return text.startsWith(GZIP_START)
+        ? GZIP
+        : text.startsWith(ZSTD_START)
+            ? ZSTD
+            : text.matches("(?s)BZh[1-9](1AY&SY|\027rE8P\220)") ? BZIP2 : null;
+  }
+
+  private static String textOf(Bytes start) {
+    return new String(start.array(), start.from(), Math.min(10, start.length()), ISO_8859_1);
+  }
+
   /** What a file that should be text is instead and what to do about it, or null. */
   public static @Nullable String notText(Bytes start) {
-    String text = new String(start.array(), start.from(), Math.min(10, start.length()), ISO_8859_1);
+    String text = textOf(start);
     return SIGNATURES.keySet().stream()
         .filter(text::startsWith)
         .map(SIGNATURES::get)

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  * r/ID/              how far a file with that id was read, under one of this task's names
  * i/ID/              the name that a file with that id last had, whichever task's it was
  * a//NAME            the time of writing up to which a log's archives are accounted for
+ * v/ID/NAME          present once a log with that id has gone, and left no unread lines behind
  * </pre>
  *
  * <p>The earlier generations of a name form a trie. Each is under the fewest of its marks that
@@ -261,6 +262,14 @@ public final class Ledger implements AutoCloseable {
   /** 0 if none was noted. */
   public long archivedUntil(String log) throws IOException {
     return number(key('a', "", log));
+  }
+
+  public void noteSettled(String log, String fileId) {
+    put(key('v', fileId, log), 1);
+  }
+
+  public boolean isSettled(String log, String fileId) throws IOException {
+    return number(key('v', fileId, log)) > 0;
   }
 
   public void noteReading(String fileId, FileRead read) {

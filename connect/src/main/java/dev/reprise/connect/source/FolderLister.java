@@ -48,6 +48,9 @@ final class FolderLister {
   /** The attribute that has a time of birth. A test may stand for a file system that has none. */
   volatile String birth = "creationTime";
 
+  /** Whether a deep listing has all the files in hidden folders, and not only the sought ones. */
+  volatile boolean notesHidden;
+
   FolderLister(Store folder, Predicate<String> pattern) {
     this.folder = folder;
     this.pattern = pattern;
@@ -154,6 +157,10 @@ final class FolderLister {
   Entry entryNow(String name) throws IOException {
     return entry(
         Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES + birth), null);
+  }
+
+  long bornMillis(String name) throws IOException {
+    return ((FileTime) Files.getAttribute(requireNonNull(root).resolve(name), birth)).toMillis();
   }
 
   /** Whether a file has a time of birth. If not, Java gives its time of writing for that. */
@@ -316,6 +323,8 @@ final class FolderLister {
         }
         if (isFaithful(name) && !isInHiddenFolder(name)) {
           listing.passedOver.put(name, entry);
+        } else if (notesHidden && isFaithful(name)) {
+          listing.hidden.put(name, entry);
         }
       } else if (!isFaithful(name)) {
         refuse(listing, printable(name), "has a name that is not UTF-8: rename it");

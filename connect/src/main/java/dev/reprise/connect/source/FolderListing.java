@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,9 @@ final class FolderListing {
   /** All such files, but for those in hidden folders. */
   final Map<String, Entry> passedOver = new HashMap<>();
 
+  /** Those in hidden folders, if it is deep and its lister notes them. */
+  final Map<String, Entry> hidden = new HashMap<>();
+
   /** Names that lead through a link to a file that is among the inputs under another name. */
   final Set<String> aliases = new TreeSet<>();
 
@@ -94,14 +98,19 @@ final class FolderListing {
 
   @Nullable Entry entry(String name) {
     Entry input = inputs.get(name);
-    return input != null ? input : others.getOrDefault(name, passedOver.get(name));
+    Entry other = input != null ? input : others.getOrDefault(name, passedOver.get(name));
+    return other != null ? other : hidden.get(name);
+  }
+
+  Stream<Map.Entry<String, Entry>> notInput() {
+    return Stream.concat(passedOver.entrySet().stream(), hidden.entrySet().stream());
   }
 
   /** The names, of inputs or not, that have this id's inode. */
   List<String> withInodeOf(FileId id) {
     if (byInode == null) {
       Map<Long, List<String>> names = new HashMap<>();
-      for (var files : List.of(inputs, others, passedOver)) {
+      for (var files : List.of(inputs, others, passedOver, hidden)) {
         files.forEach((name, entry) -> {
           List<String> known = names.computeIfAbsent(entry.id.number(), _ -> new ArrayList<>(1));
           if (!known.contains(name)) {

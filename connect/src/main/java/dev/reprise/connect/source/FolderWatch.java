@@ -140,6 +140,7 @@ final class FolderWatch {
     boolean areLogs = arrivals.areLogs() && means.level() >= FileAnswers.LEVEL_WITH_FEEDS;
     this.rotated = new RotatedLogs(source, means, deleted, areLogs, gone::add);
     this.archives = new LogArchives(source, ledger, deleted, owns, positions);
+    source.lister.notesHidden = checksArchives();
     this.grown = new GrownElsewhere(source, ledger, rotated);
     this.formerNames = new FormerNames(source, owns, ledger, this::readOf);
     for (TaskSnapshot task : restored) {
@@ -188,6 +189,10 @@ final class FolderWatch {
 
   boolean isOnlyAppendedTo() {
     return answers.feed() == Feed.LOGS;
+  }
+
+  private boolean checksArchives() {
+    return rotated.areDeclared() && isOnlyAppendedTo();
   }
 
   /** Whether a file must stay as it was found. An object can't be written to in place. */
@@ -327,6 +332,7 @@ final class FolderWatch {
 
   private boolean seeksAnyAtFirst() {
     return seen.expectsAny(owns)
+        || checksArchives()
         || deleted.files().anyMatch(it -> open.containsKey(RotatedName.logOf(it.name())));
   }
 
@@ -417,7 +423,7 @@ final class FolderWatch {
       new OwedFiles(source, listing, open).check(seen, owns, answers);
     }
     rotated.checkNoneWasMissed(listing);
-    if (rotated.areDeclared() && isOnlyAppendedTo()) {
+    if (checksArchives()) {
       archives.check(listing, readBefore);
     }
     if (round == 1) {

@@ -153,13 +153,7 @@ final class RotatedLogs {
    */
   private void checkNoneWasMissed(String log, String path, FolderListing listing)
       throws IOException {
-    String was = fileName(log);
-    String is = fileName(path);
-    int same = Arrays.mismatch(was.toCharArray(), is.toCharArray());
-    String stem = same < 0 ? is : is.substring(0, same);
-    var younger =
-        source.lister.youngerBeside(
-            path, it -> it.startsWith(stem) && withoutNumbers(it).equals(withoutNumbers(is)));
+    var younger = source.lister.youngerBeside(path, namedLike(log, path));
     for (var file : younger.entrySet()) {
       FileId id = file.getValue().id();
       if (file.getValue().length() > 0
@@ -173,6 +167,14 @@ final class RotatedLogs {
             "give it a new name that is input");
       }
     }
+  }
+
+  /** Tests for the file names that differ only in their numbers from one that a log was given. */
+  static Predicate<String> namedLike(String log, String path) {
+    String is = fileName(path);
+    int same = Arrays.mismatch(fileName(log).toCharArray(), is.toCharArray());
+    String stem = same < 0 ? is : is.substring(0, same);
+    return it -> it.startsWith(stem) && withoutNumbers(it).equals(withoutNumbers(is));
   }
 
   private static String fileName(String path) {

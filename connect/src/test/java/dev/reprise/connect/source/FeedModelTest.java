@@ -5,11 +5,13 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,10 +20,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +52,8 @@ class FeedModelTest {
 
   /** All that happened before this step is older than the last commit. */
   private int committedTo;
+
+  private int lastCommitAt;
 
   /** When the first task had the barrier that is under way, or -1. */
   private int barrierAt = -1;
@@ -86,11 +92,27 @@ class FeedModelTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void declaredObjectsThatAreRenamedAtOnce(int seed) throws IOException {
+    check(seed, "&repeats=new", new Bucket(true, true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void logsThatAreRotated(int seed) throws IOException {
+    checkLogs(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void logsThatAreArchivedUnderAnyName(int seed) throws IOException {
+    checkLogs(seed, true);
+  }
+
+  private void checkLogs(int seed, boolean packs) throws IOException {
     Files.setLastModifiedTime(Files.createDirectory(in.resolve("_old")), FileTime.fromMillis(1));
     assumeThat(Files.getAttribute(in.resolve("_old"), "creationTime"))
         .isNotEqualTo(FileTime.fromMillis(1));
-    check(seed, "&files=*.log&repeats=rotated", new Logs(seed % 3 == 0 ? "_old/" : ""));
+    check(seed, "&files=*.log&repeats=rotated", new Logs(seed % 3 == 0 ? "_old/" : "", packs));
   }
 
   /** Rotates as logrotate does, while writers add to the new log and to the old ones. */
@@ -100,8 +122,16 @@ class FeedModelTest {
     /** The lines of each log's files, newest first. */
     private final Map<String, List<List<String>>> logs = new HashMap<>();
 
-    Logs(String archive) {
+    private final boolean packs;
+
+    /** The lines of each archive that was made before they were all committed. */
+    private final Map<Path, List<String>> early = new HashMap<>();
+
+    private final Set<Path> damaged = new HashSet<>();
+
+    Logs(String archive, boolean packs) {
       this.archive = archive;
+      this.packs = packs;
     }
 
     @Override
@@ -117,7 +147,11 @@ class FeedModelTest {
         Files.createFile(path(name, 0));
         files.addFirst(new ArrayList<>());
         append(name, 0, random.nextInt(3));
-        show(name);
+        for (boolean shown = false; !shown; ) {
+          shown = attempt(this, () -> show(name));
+        }
+      } else if (packs && deed > 6 && files.size() > 1 && areCommitted(files.getLast())) {
+        pack(name, files);
       } else if (deed < 9) {
         append(
             name, random.nextBoolean() ? 0 : random.nextInt(files.size()), 1 + random.nextInt(5));
@@ -125,6 +159,53 @@ class FeedModelTest {
         story.add("deleted the oldest " + name);
         files.removeLast();
         FileClock.deleteOnceOlder(path(name, files.size()));
+      }
+    }
+
+    /** Compresses the oldest log, which may get a last line that no task sees. */
+    private void pack(String name, List<List<String>> files) throws IOException {
+      Path oldest = path(name, files.size() - 1);
+      List<String> late = lines(random.nextInt(2));
+      boolean wasEmpty = files.getLast().isEmpty();
+      if (barrierAt >= 0 || !early.isEmpty() || (wasEmpty && !late.isEmpty())) {
+        return;
+      }
+      Path packed = in.resolve(archive + new UUID(random.nextLong(), step));
+      if (!late.isEmpty()) {
+        write(oldest, late);
+        written.addAll(late);
+        early.put(packed, late);
+      }
+      var bytes = new ByteArrayOutputStream();
+      try (var out = new GZIPOutputStream(bytes)) {
+        Files.copy(oldest, out);
+      }
+      int kept = random.nextBoolean() ? bytes.size() : 3 + random.nextInt(bytes.size() - 3);
+      story.add("packed %s and %s in %d bytes of %s".formatted(oldest, late, kept, packed));
+      if (kept < bytes.size()) {
+        damaged.add(packed);
+      }
+      Files.write(packed, Arrays.copyOf(bytes.toByteArray(), kept));
+      Files.setLastModifiedTime(packed, Files.getLastModifiedTime(oldest));
+      files.removeLast();
+      FileClock.deleteOnceOlder(oldest);
+    }
+
+    /**
+     * An archive with unread lines stops the input, and those are delivered anew. A damaged one may
+     * too, but only until the log whose archive was taken away has been settled.
+     */
+    @Override
+    public void obey(IOException stop) throws IOException {
+      Path packed = in.resolve(stop.getMessage().split(" ", 2)[0]);
+      List<String> late = early.get(packed);
+      if (late == null && (early.isEmpty() || !damaged.contains(packed))) {
+        throw stop;
+      }
+      FileClock.deleteOnceOlder(packed);
+      if (late != null) {
+        answered.add(early::clear);
+        write(Files.createFile(in.resolve("rest-" + unique++ + ".log")), late);
       }
     }
 
@@ -203,6 +284,7 @@ class FeedModelTest {
     private final Map<String, String> copies = new HashMap<>();
 
     private final Set<String> givenUp = new HashSet<>();
+    private final Set<String> renamedEarly = new HashSet<>();
 
     Bucket(boolean renames, boolean declared) {
       this.renames = renames;
@@ -218,11 +300,21 @@ class FeedModelTest {
         written.addAll(put(fresh, lines(2)));
       } else if (deed == 1 && declared) {
         written.addAll(put(fresh, objects.get(old)));
+      } else if (declared && renames && deed < 5) {
+        renameIfNew(old, fresh);
       } else if (deed < 3 && renames && isSettled(old)) {
         put(fresh, objects.get(old));
         copies.put(fresh, old);
       } else if (mayGo(old)) {
         delete(old);
+      }
+    }
+
+    private void renameIfNew(String old, String fresh) throws IOException {
+      if (barrierAt < 0 && putAt.get(old) > lastCommitAt) {
+        put(fresh, objects.get(old));
+        delete(old);
+        renamedEarly.add(old);
       }
     }
 
@@ -259,7 +351,11 @@ class FeedModelTest {
     /** If the stop outlasts a restart, the operator renames the object back. */
     @Override
     public void obey(IOException stop) throws IOException {
-      if (!renames || !stop.getMessage().contains("renamed")) {
+      if (!renamedEarly.isEmpty()) {
+        renamedEarly.forEach(this::giveUp);
+        renamedEarly.clear();
+        return;
+      } else if (!renames || declared || !stop.getMessage().contains("renamed")) {
         throw stop;
       }
       try {
@@ -277,9 +373,13 @@ class FeedModelTest {
         put(original, objects.get(copy));
         bucket.times.put(original, time);
         delete(copy);
-        givenUp.add(copy);
-        run.url = run.url.replaceFirst("&lost=[^&]*", "") + "&lost=" + String.join(",", givenUp);
+        giveUp(copy);
       }
+    }
+
+    private void giveUp(String name) {
+      givenUp.add(name);
+      run.url = run.url.replaceFirst("&lost=[^&]*", "") + "&lost=" + String.join(",", givenUp);
     }
   }
 
@@ -314,13 +414,16 @@ class FeedModelTest {
     }
   }
 
-  private void attempt(Feed feed, Followers.Step steps) throws IOException {
+  /** Whether the steps were taken without a stop. */
+  private boolean attempt(Feed feed, Followers.Step steps) throws IOException {
     try {
       steps.take();
+      return true;
     } catch (IOException stop) {
       story.add("stopped: " + stop.getMessage());
       feed.obey(stop);
       restart();
+      return false;
     }
   }
 
@@ -359,6 +462,7 @@ class FeedModelTest {
   private void commit(Feed feed) throws IOException {
     story.add("commit");
     run.commit();
+    lastCommitAt = step;
     committedTo = barrierAt < 0 ? step : barrierAt;
     barrierAt = -1;
     if (run.questions().isEmpty()) {

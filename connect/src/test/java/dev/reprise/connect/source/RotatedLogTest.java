@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -213,6 +214,150 @@ class RotatedLogTest {
           compress("app.log.1", "app.log.1.gz"), FileTime.fromMillis(++clock));
       run.readAll().commit();
       assertThat(run.start(3).readAll().commit().committed).containsExactly("1", "2", "3", "4");
+    }
+  }
+
+  private void stopsUntilGivenUp(Followers run, String... archives) throws IOException {
+    assertThatThrownBy(run::commit).hasMessageContaining(archives[0]);
+    String stop = catchThrowable(run.start(2)::readAll).getMessage();
+    String lost = stop.replaceFirst(".*lost=(\\S+).*", "$1");
+    assertThat(lost).isEqualTo(FolderSource.asOption(List.of(archives)));
+
+    String url = run.url;
+    run.url += "&lost=" + lost;
+    run.start(1).readAll().commit().url = url;
+    run.start(3).readAll().commit();
+  }
+
+  private void spoil(Path archive, String how) throws IOException {
+    FileTime time = Files.getLastModifiedTime(archive);
+    byte[] bytes = Files.readAllBytes(archive);
+    switch (how) {
+      case "cut" -> bytes = Arrays.copyOf(bytes, bytes.length - 9);
+      case "emptied" -> bytes = new byte[0];
+      case "flipped" -> bytes[10] ^= 0x10;
+      case "zeroed" -> Arrays.fill(bytes, (byte) 0);
+      default -> assertThat(how).isEqualTo("sound");
+    }
+    Files.setLastModifiedTime(Files.write(archive, bytes), time);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "app.log.1.gz, cut",
+    "app.log.1.gz, emptied",
+    "app.log.1.gz, zeroed",
+    "_old/app.log.1.gz, sound",
+    "_old/yesterday, sound",
+    "_old/yesterday, cut",
+    "previous.gz, flipped",
+    "previous, zeroed",
+    ".previous, sound"
+  })
+  void unreadLinesStopTheInputWhateverBecameOfTheirArchive(String archive, String state)
+      throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      write("app.log", "2\n");
+      spoil(compress("app.log", archive), state);
+      Files.writeString(in.resolve("app.log"), "3\n");
+      stopsUntilGivenUp(run, archive);
+      assertThat(run.committed).containsExactly("1", "3");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', app.log", "'1\n', _old/app.log", "'', _old/app.log", "'1\n', app.log.1"})
+  void soDoThoseOfALogThatWasEmptyOrRotated(String read, String name) throws IOException {
+    try (var run = follow(read, "rotated")) {
+      if (!name.equals("app.log")) {
+        rotate(name, "");
+        run.readAll().commit();
+      }
+      write(name, "2\n");
+      compress(name, "_old/previous");
+      stopsUntilGivenUp(run, "_old/previous");
+    }
+  }
+
+  @Test
+  void soDoThoseOfAPlainCopy() throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      Files.copy(write("app.log", "2\n"), in.resolve("_old/previous"));
+      FileClock.deleteOnceOlder(in.resolve("app.log"));
+      stopsUntilGivenUp(run, "_old/previous");
+    }
+  }
+
+  @Test
+  void soDoThoseThatLeftTheLogsTimeAsItWas() throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      FileTime seen = Files.getLastModifiedTime(in.resolve("app.log"));
+      Files.setLastModifiedTime(write("app.log", "2\n"), seen);
+      compress("app.log", "app.log.1.gz");
+      stopsUntilGivenUp(run, "app.log.1.gz");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "app.log.2.gz, app.log.1.gz, cut",
+    "app.log.2.gz, app.log.1.gz, zeroed",
+    "app.log.2.gz, _old/app.log.1.gz, sound",
+    "_old/day-1.gz, _old/day-2.gz, sound"
+  })
+  void soDoThoseOfALogThatNoTaskSaw(String first, String second, String state) throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      compress("app.log", first);
+      write("app.log", "2\n");
+      spoil(compress("app.log", second), state);
+      write("app.log", "3\n");
+      stopsUntilGivenUp(run, second);
+      assertThat(run.committed).containsExactly("1", "3");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sound", "cut", "zeroed"})
+  void anArchiveThatKeptTheTimeAtWhichItsLogWasReadStopsNothing(String state) throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      spoil(compress("app.log", "_old/previous.gz"), state);
+      write("app.log", "2\n");
+      assertThat(run.start(2).readAll().commit().committed).containsExactly("1", "2");
+    }
+  }
+
+  @Test
+  void neitherDoesThatOfAnotherTasksLog() throws IOException {
+    write("b.log", "2\n");
+    try (var run = follow("1\n", "rotated")) {
+      run.start(2);
+      assertThat(run.readAll().commit().tasks).allMatch(it -> it.partitions().size() == 1);
+      spoil(compress("b.log", "b.log.1.xz"), "zeroed");
+      FileClock.deleteOnceOlder(in.resolve("app.log"));
+      write("app.log", "3\n");
+      assertThat(run.readAll().commit().committed).containsExactlyInAnyOrder("1", "2", "3");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherProgramsFilesStopNothingAsAnOldLogIsDeleted(boolean restarts) throws IOException {
+    write("wtmp", "\0");
+    FileClock.deleteOnceOlder(Files.createFile(in.resolve(".tick")));
+    Files.setLastModifiedTime(
+        Files.writeString(in.resolve("errors.2.xz"), "\0"), FileTime.fromMillis(1));
+    try (var run = follow("1\n", "rotated")) {
+      rotate("app.log.1", "2\n");
+      run.readAll().commit();
+      FileClock.deleteOnceOlder(in.resolve("app.log.1"));
+      write("wtmp", "\0");
+      write("errors", "another log's\n");
+      compress("errors", "errors.1.gz");
+      write("logrotate.state", "no log\n");
+      write("_old/app.log", "yet to be delivered\n");
+      rotate("app.log.1", "3\n");
+      (restarts ? run.start(2) : run).readAll().commit();
+      assertThat(run.committed).containsExactly("1", "2", "3");
     }
   }
 
