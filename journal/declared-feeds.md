@@ -41,10 +41,10 @@ The copy's task can miss the moment at which both objects are listed. So the ori
 
 - A batch that was unread at a restart took on the time and length of its overwrite.
 - The lengths that an undone attempt had seen were dropped before the files were opened.
-- Under `repeats=new`, a cleaner that deleted one object as an equal one came stopped the input as a rename. Equal bytes are now no evidence under a declaration, so a rename there is read again.
+- Under `repeats=new`, a cleaner that deleted one object as an equal one came stopped the input as a rename. Equal bytes are now no evidence under a declaration, so a rename there is read again, [unless the original was not yet committed](bugs/early-s3-rename-doubles-a-declared-feed.md).
 - Late lines in a hidden archive were found only by the slow background listing. A barrier's listing now looks there too, if the files are declared to be logs.
 
 ## What stays open
 
-A log that comes and is rotated away while the pipeline is stopped never had an input's name in any listing. Only the look of its name ties it to the input, which is enough to stop, but not to read it. If it has been compressed, or the log before it has gone, it is lost with no word.
+A log that comes and is rotated away while the pipeline is stopped never had an input's name in any listing. Only the look of its name ties it to the input, which is enough to stop, but not to read it. [Under any other name](limits-of-the-design.md#a-log-that-leaves-no-evidence) it is lost with no word.
 With no times of birth, a log that grows can't be told from another file with its inode, so it is only named.

@@ -72,3 +72,29 @@ Such a record can't be dropped or passed by those behind it, since the topic is 
 A task could refuse it before the commit, and [that was built once](bugs/record-too-large-for-its-topic-blocks-the-output.md). No such check can be complete, since the broker measures the compressed batch, against a limit that may be lowered after the commit. So it would make the stop rarer, and would turn a record that a raised limit delivers into a crash or a dead letter. That is a choice, and we agree with it.
 
 The argument rests on the stop being curable, which the case does not show. We ran it with a record of 4 MB, which is also above the Kafka client's default limit of 1 MB, and a topic that took 10 KB. `status` named `max.message.bytes`. Once that was raised, all three records arrived once and in order, with no command to Reprise.
+
+## A log that leaves no evidence
+
+Under `repeats=rotated`, a log that goes is [sought by its content](bugs/odd-archive-hides-unread-lines.md). Two kinds of history leave nothing to find.
+
+**Lines are appended after the last listing that saw a log, and it is then deleted or moved out of the folder, with no archive inside.** Take the same history without the append. Every listing and every read gets the same reply in both, since the only file that differed has gone. The second is what `rotate N` does at each rotation, and must not stop, so the first can't.
+An open descriptor would keep the lines only while one task lives, and not through a stop or a failover. `faults/known/admitted/log-deleted-with-unseen-lines.sh` shows it.
+
+**No byte of a log was read, and its archive's name does not show whose it is.** A log that came and went between two listings has no id and no content that a task knows. Its archive is just what another program leaves that rotates its own log in the same folder, which `files=` leaves out. Only the name differs between those histories. So the input stops if the name is the log's with a number or date, or differs only in its numbers from that of the archive before it.
+A log that was seen empty is nearly the same. Any new compressed file then stops the input, unless an empty archive is there that may be the log's. A plain copy under another name looks like any other program's file.
+
+The search also rests on these assumptions, which are choices and not proofs:
+
+- An archive's time of writing is no earlier than its last line's. One that can't be expanded and has the log's last known time has nothing more.
+- A sound file of text that starts otherwise is not the log's. An archive that was encoded as text, or edited, is not found.
+- An archive is in the folder by the time its log has gone, and a rotated log is among the input's last 500 files to leave. Otherwise only its name finds it.
+
+## A renamed object in a declared feed
+
+A model that did not write the code judged this. **Once an object's epoch has closed, its rename can't be told from a feed that keeps to `repeats=new`.**
+
+One producer puts `a`, and later renames it, which is a copy to `b` and a deletion of `a`. Another puts two equal batches `a` and `b`, and its cleaner deletes `a`, which has been committed. The listings, bytes, ETags and times are the same. No reply says that an object was made by a copy, and the second producer may copy too.
+The first is owed the records once, and the second twice. How soon the deletion follows is no evidence, since a producer that keeps only its newest batch deletes at once, and a rename may be slow. So 0.6.0's stop at a quick rename was a guess, which stopped the second producer and missed a slow first one.
+
+Where the answer is unknown the default, `repeats=ask`, asks. `repeats=new` is the owner's answer to that very question, so a feed that renames objects must not give it.
+One part can be told, because no cleaner may delete an object before its commit. [That now stops the input.](bugs/early-s3-rename-doubles-a-declared-feed.md) A task knows only its barriers, so a rename between the barrier and its commit counts as a later one.

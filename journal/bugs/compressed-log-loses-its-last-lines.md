@@ -11,6 +11,6 @@ The ledger keeps that time, so an archive that was there at the start, or was gi
 
 **Set aside.** Reading on in the archive would need no operator, but a followed partition would then need a place inside a compressed file. Expanding every archive needs no times, but stalls a task at each rotation. logrotate keeps a file's time, so few are expanded now. A compressor that does not has each one expanded once.
 
-**What is left.** Archives in hidden folders, or under other names, are not found, and a damaged one is passed over. One that we can't expand, such as xz, stops the input if it is newer than the last listing of its log, though it may have been read.
+**What was left.** Archives in hidden folders, or under other names, were not found, and a damaged one was passed over, until [a later fix](odd-archive-hides-unread-lines.md). One that we can't expand, such as xz, stops the input if it is newer than the last listing of its log, though it may have been read.
 
 **Tests.** Seven new cases of `RotatedLogTest` failed before the fix. Another holds that archives and copies with nothing unread stop nothing, as does `FeedModelTest`, which now compresses old logs.
