@@ -82,6 +82,7 @@ class TerminalTest {
             null,
             null,
             Setbacks.NONE,
+            null,
             FORGERY,
             crash,
             null,

@@ -6,6 +6,7 @@ import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Sampling;
 import dev.reprise.runtime.OperatorGauge;
+import dev.reprise.store.manifest.MoveCounts;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -81,6 +82,9 @@ final class Metrics {
     }
     counter("attempts", "Starts, restarts included.", of, status.attempt());
     counter("failed_attempts", "Restarts that were not planned.", of, status.setbacks().failures());
+    MoveCounts moves = Objects.requireNonNullElse(status.moves(), MoveCounts.NONE);
+    counter("moves", "Barriers at which tasks moved, with no restart.", of, moves.count());
+    counter("moved_tasks", "Tasks that moved at those barriers.", of, moves.tasks());
     gauge(
         "started_timestamp_seconds",
         "When it was submitted or last resumed.",

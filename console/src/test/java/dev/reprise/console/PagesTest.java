@@ -90,6 +90,7 @@ class PagesTest {
         behind,
         null,
         Setbacks.NONE,
+        null,
         problem,
         crash,
         freshness,

@@ -11,6 +11,7 @@ import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.manifest.Warmth;
 import java.util.List;
@@ -154,7 +155,9 @@ public sealed interface ControlMessage {
     long attempt();
   }
 
-  record Deploy(String pipeline, long attempt, Assignment assignment, Seating seating)
+  /** {@code roll} is null unless the node joins an attempt that is running, with no tasks. */
+  record Deploy(
+      String pipeline, long attempt, Assignment assignment, Seating seating, @Nullable Roll roll)
       implements ToWorker {}
 
   /**
@@ -162,6 +165,8 @@ public sealed interface ControlMessage {
    * {@link Progress}.
    *
    * @param pressed whether to report the leader as {@link Missed} after only a short silence
+   * @param roll null if the node has the newest
+   * @param takeOver null unless tasks have come to the node, and it has yet to open them
    */
   record Steer(
       String pipeline,
@@ -169,8 +174,13 @@ public sealed interface ControlMessage {
       boolean start,
       @Nullable Barrier barrier,
       WantedLogs wanted,
-      boolean pressed)
+      boolean pressed,
+      @Nullable Roll roll,
+      @Nullable TakeOver takeOver)
       implements ToWorker {}
+
+  /** The commit from which to open the tasks that moved at an epoch's barrier. */
+  record TakeOver(long epoch, List<TaskSnapshot> snapshots) {}
 
   /** {@code lastCommit} is the last epoch that the attempt committed, or 0. */
   record Stop(String pipeline, long attempt, long lastCommit) implements ToWorker {}
@@ -219,6 +229,7 @@ public sealed interface ControlMessage {
    * @param logRoomUsed the fraction of the node's room for logs that waiting ones have taken
    * @param stopping whether its process has been told to end
    * @param usage comes about once a second, while the tasks run
+   * @param roll the version of the {@link Roll} that its deployment has
    */
   record Progress(
       String pipeline,
@@ -229,7 +240,8 @@ public sealed interface ControlMessage {
       double logRoomUsed,
       long storeSilentMillis,
       boolean stopping,
-      @Nullable Usage usage)
+      @Nullable Usage usage,
+      long roll)
       implements ToLeader {}
 
   /**
@@ -259,11 +271,18 @@ public sealed interface ControlMessage {
    * From a node that has logs of an attempt which nobody steers. The controller passes it on, if
    * the node does not know the leader. Answered by {@link LogsWanted}.
    *
-   * @param nodes how many the attempt ran on
+   * @param nodes how many the attempt started on, for a leader of release 0.6.0
+   * @param nodesOfEpochs for each epoch of which it holds logs or a report, how many nodes had
+   *     tasks in it. Release 0.6.0 does not say, and its attempts keep their nodes
    * @param reports of the oldest epochs whose logs have landed, or were lost
    */
   record LogsHeld(
-      String pipeline, long attempt, Member holder, int nodes, List<Report.Recorded> reports)
+      String pipeline,
+      long attempt,
+      Member holder,
+      int nodes,
+      @Nullable Map<Long, Integer> nodesOfEpochs,
+      List<Report.Recorded> reports)
       implements ControlMessage {}
 
   record LogsWanted(String pipeline, WantedLogs wanted) implements ControlMessage {}

@@ -139,6 +139,16 @@ public interface Environment {
     return Patience.USUAL;
   }
 
+  /** How often leaders here move tasks at random, for a test. It is 0 if they don't. */
+  default long restlessMillis() {
+    return 0;
+  }
+
+  /** Whether this node's deployments can hand tasks over. */
+  default boolean movesTasks() {
+    return false;
+  }
+
   default Sampling sampling() {
     return Sampling.NONE;
   }

@@ -5,6 +5,7 @@ import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.MoveCounts;
 import dev.reprise.store.manifest.QuotedRecords;
 import dev.reprise.store.manifest.Setbacks;
 import dev.reprise.store.manifest.ShortRows;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param behind null while it keeps up with its input
  * @param capacity null unless it is running
  * @param setbacks the last few
+ * @param moves null until a task has moved within an attempt
  * @param problem what is holding the pipeline up
  * @param delayed whether that problem is only that something is taking long, and not a failure
  * @param crash the last failure of a task
@@ -69,6 +71,7 @@ public record PipelineStatus(
     @Nullable Behind behind,
     @Nullable Capacity capacity,
     Setbacks setbacks,
+    @Nullable MoveCounts moves,
     @Nullable String problem,
     @Nullable Crash crash,
     @Nullable OutputFreshness freshness,
@@ -103,6 +106,7 @@ public record PipelineStatus(
         null,
         null,
         Setbacks.NONE,
+        null,
         why,
         null,
         null,
@@ -139,6 +143,7 @@ public record PipelineStatus(
         behind,
         capacity,
         setbacks.withoutRecords(),
+        moves,
         problem == null ? null : QuotedRecords.cutFrom(problem),
         crash == null ? null : crash.withoutRecords(),
         freshness,

@@ -3,6 +3,7 @@ package dev.reprise.protocol;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,7 +17,9 @@ import java.util.stream.IntStream;
 public record Seating(List<Member> nodes, List<Integer> places) {
   /** The nodes by their places. */
   public Map<Integer, Member> bySeat() {
-    return IntStream.range(0, nodes.size()).boxed().collect(Collectors.toMap(it -> it, nodes::get));
+    Map<Integer, Member> bySeat = new TreeMap<>();
+    nodes.forEach(node -> bySeat.put(bySeat.size(), node));
+    return bySeat;
   }
 
   /** The node of each task, by id. */

@@ -11,6 +11,7 @@ import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.MoveCounts;
 import dev.reprise.store.manifest.Scaling;
 import dev.reprise.store.manifest.Setbacks;
 import dev.reprise.store.manifest.ShortRows;
@@ -138,6 +139,16 @@ public final class StatusText {
       if (spell.toMillis() != 0) {
         lines.add("was slow  behind " + QuantityText.behind(spell));
       }
+    }
+    MoveCounts moves = status.moves();
+    if (moves != null) {
+      lines.add(
+          "moved     %s in %s, the last at %s: %s"
+              .formatted(
+                  Plurals.of(moves.tasks(), "task"),
+                  Plurals.of(moves.count(), "move"),
+                  QuantityText.time(moves.lastMillis()),
+                  moves.lastReason()));
     }
     Set<String> told = new HashSet<>();
     for (Setbacks.Restart restart : status.setbacks().restarts()) {

@@ -9,12 +9,13 @@ import dev.reprise.protocol.Member;
 import dev.reprise.protocol.WantedLogs;
 import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.exchange.Barrier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,14 @@ final class HeldLogs {
     private final int nodes;
     private final AttemptLogs logs;
 
-    /** The epochs that have been checkpointed here, and may still be wanted. */
-    private final NavigableSet<Long> ended = new TreeSet<>();
+    /** How many nodes have tasks, from each of these epochs on. */
+    private final NavigableMap<Long, Integer> nodesFrom = new TreeMap<>();
+
+    /**
+     * The epochs that tasks here have ended and that may still be wanted, and how many nodes had
+     * tasks in each.
+     */
+    private final NavigableMap<Long, Integer> ended = new TreeMap<>();
 
     private final NavigableMap<Long, Report.Recorded> reports = new TreeMap<>();
     private Member leader;
@@ -59,13 +66,22 @@ final class HeldLogs {
       pipeline = deploy.pipeline();
       attempt = deploy.attempt();
       nodes = deploy.seating().nodes().size();
+      nodesFrom.put(0L, nodes);
+    }
+
+    void injected(Barrier barrier) {
+      if (barrier.moves()) {
+        nodesFrom.put(barrier.epoch() + 1, Set.copyOf(barrier.places()).size());
+      }
     }
 
     void reported(Report report) {
-      if (report instanceof Report.Checkpointed done && running) {
-        ended.add(done.epoch());
+      if (report instanceof Report.Checkpointed done && running && !done.snapshots().isEmpty()) {
+        Map.Entry<Long, Integer> since = nodesFrom.floorEntry(done.epoch());
+        ended.put(done.epoch(), since.getValue());
+        nodesFrom.headMap(since.getKey()).clear();
       } else if (report instanceof Report.Recorded recorded
-          && (running || ended.contains(recorded.epoch()))) {
+          && (running || ended.containsKey(recorded.epoch()))) {
         reports.put(recorded.epoch(), recorded);
         if (!running) {
           offer();
@@ -76,8 +92,8 @@ final class HeldLogs {
     /** The tasks have stopped, so no other epoch of theirs can commit. */
     void stopped() {
       running = false;
-      logs.keepOnly(ended::contains);
-      reports.keySet().retainAll(ended);
+      logs.keepOnly(ended::containsKey);
+      reports.keySet().retainAll(ended.keySet());
       offer();
     }
 
@@ -86,7 +102,7 @@ final class HeldLogs {
       lastCommit = running ? lastCommit : wanted.lastEpoch();
       answeredAt = context.now();
       logs.keepOnly(epoch -> wanted.includes(attempt, epoch));
-      ended.removeIf(epoch -> !wanted.includes(attempt, epoch));
+      ended.keySet().removeIf(epoch -> !wanted.includes(attempt, epoch));
       reports.keySet().removeIf(epoch -> !wanted.includes(attempt, epoch));
     }
 
@@ -105,6 +121,7 @@ final class HeldLogs {
               attempt,
               context.self,
               nodes,
+              new TreeMap<>(ended),
               reports.values().stream().limit(REPORTS_AN_OFFER).toList());
       Member router = controller.get();
       if (unansweredMillis() < SILENCE_MILLIS) {
@@ -138,7 +155,7 @@ final class HeldLogs {
 
   /** Whether any of those has an epoch that may have committed. */
   boolean anyOfACommit() {
-    return awaited().anyMatch(part -> part.ended.first() <= part.lastCommit);
+    return awaited().anyMatch(part -> part.ended.firstKey() <= part.lastCommit);
   }
 
   private Stream<Part> awaited() {

@@ -9,7 +9,8 @@ import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.ControlMessage.Deploy;
 import dev.reprise.protocol.ControlMessage.Steer;
 import dev.reprise.protocol.Member;
-import dev.reprise.runtime.Deployment;
+import dev.reprise.protocol.NodeShare;
+import dev.reprise.protocol.Roll;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import java.util.LinkedHashMap;
@@ -45,10 +46,13 @@ final class Workers {
     final String pipeline;
     final long attempt;
 
-    /** The nodes to watch. Steering already shows whether a link to the leader's node works. */
-    final List<Member> peers;
+    final int seat;
+    Roll roll;
 
-    @Nullable Deployment deployment;
+    /** The version of the roll that the deployment has. */
+    long met;
+
+    @Nullable NodeShare deployment;
     HeldLogs.@Nullable Part logs;
     long steeredAt = context.now();
     boolean pressed;
@@ -65,12 +69,29 @@ final class Workers {
       this.leader = leader;
       pipeline = deploy.pipeline();
       attempt = deploy.attempt();
-      peers =
-          leader.equals(context.self)
-              ? List.of()
-              : deploy.seating().nodes().stream()
-                  .filter(node -> !node.equals(context.self) && !node.equals(leader))
-                  .toList();
+      roll = Objects.requireNonNullElseGet(deploy.roll(), () -> Roll.first(deploy.seating()));
+      met = roll.version();
+      seat = roll.seatOf(context.self);
+    }
+
+    /** The nodes to ping. Steering already shows whether a link to the leader's node works. */
+    List<Member> peers() {
+      return leader.equals(context.self) || !roll.nodes().containsKey(seat)
+          ? List.of()
+          : roll.nodes().values().stream()
+              .filter(node -> !node.equals(context.self) && !node.equals(leader))
+              .toList();
+    }
+
+    /** Those of its peers that it can't go on without. */
+    List<Member> needed() {
+      List<Member> guests = roll.guests().stream().map(roll.nodes()::get).toList();
+      return peers().stream().filter(peer -> !guests.contains(peer)).toList();
+    }
+
+    /** Whether the roll has this node in a later seat, as it may if a stop was lost. */
+    boolean isReplacedIn(@Nullable Roll newer) {
+      return newer != null && newer.seatOf(context.self) > seat;
     }
 
     boolean current() {
@@ -103,12 +124,15 @@ final class Workers {
       case Deploy deploy when !context.level.reach(deploy.assignment().level()) ->
           context.env.quit(context.level.refusalToRun(deploy.assignment().level()));
       case Deploy deploy -> {
-        if (share == null || share.attempt < deploy.attempt()) {
+        if (share == null
+            || share.attempt < deploy.attempt()
+            || (known && share.isReplacedIn(deploy.roll()))) {
           close(share);
           deploy(leader, deploy);
         }
       }
-      case Steer steer when share != null && known -> steer(share, steer);
+      case Steer steer when share != null && known && !share.isReplacedIn(steer.roll()) ->
+          steer(share, steer);
       case Steer _ ->
           context.env.send(
               leader,
@@ -132,7 +156,7 @@ final class Workers {
     for (Share share : List.copyOf(shares.values())) {
       if (share.leader.equals(peer)) {
         close(share);
-      } else if (share.peers.contains(peer)) {
+      } else if (share.needed().contains(peer)) {
         abandon(share, "lost its connection to " + peer, peer);
       }
     }
@@ -155,8 +179,8 @@ final class Workers {
         LOG.warn("Stopping {}: its leader, {}, has gone silent", share.pipeline, share.leader);
         close(share);
       } else if (share.startedAt >= 0) {
-        share.peers.forEach(peer -> watched.put(peer, pingedAt.getOrDefault(peer, now)));
-        share.peers.stream()
+        share.peers().forEach(peer -> watched.put(peer, pingedAt.getOrDefault(peer, now)));
+        share.needed().stream()
             .filter(peer -> now - share.startedAt > LINK_SILENCE_MILLIS)
             .filter(
                 peer -> context.silentSince(pingedAt.getOrDefault(peer, now), LINK_SILENCE_MILLIS))
@@ -177,7 +201,7 @@ final class Workers {
     shares.put(share.pipeline, share);
     context.env.deploy(
         deploy.assignment(),
-        deploy.seating().bySeat(),
+        share.roll.nodes(),
         deploy.seating().places(),
         report -> report(share, report),
         deployment -> {
@@ -204,15 +228,26 @@ final class Workers {
   private void steer(Share share, Steer steer) {
     share.steeredAt = context.now();
     share.pressed = steer.pressed();
-    Deployment deployment = share.deployment;
+    share.roll = Objects.requireNonNullElse(steer.roll(), share.roll);
+    NodeShare deployment = share.deployment;
     if (deployment != null && steer.start()) {
       if (share.startedAt < 0) {
         share.startedAt = context.now();
         deployment.start();
       }
+      if (share.met != share.roll.version()) {
+        // A node that has left is missed until its last epoch is known to have committed.
+        deployment.committedBefore(steer.wanted().lastEpoch() + 1);
+        deployment.meet(share.roll.nodes());
+        share.met = share.roll.version();
+      }
+      if (steer.takeOver() instanceof ControlMessage.TakeOver(var epoch, var snapshots)) {
+        deployment.takeOver(epoch, snapshots);
+      }
       if (steer.barrier() != null && steer.barrier().epoch() > share.injected) {
         share.awaitedSince = context.now();
         share.injected = steer.barrier().epoch();
+        Objects.requireNonNull(share.logs).injected(steer.barrier());
         deployment.inject(steer.barrier());
       }
       deployment.committedBefore(steer.wanted().lastEpoch() + 1);
@@ -238,7 +273,8 @@ final class Workers {
             context.env.logRoomUsed(),
             context.storeSilentMillis(),
             context.stopping(),
-            usage(share)));
+            usage(share),
+            share.met));
   }
 
   private ControlMessage.@Nullable Usage usage(Share share) {

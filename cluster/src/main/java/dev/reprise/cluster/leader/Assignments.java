@@ -4,30 +4,42 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
+import java.util.List;
 import java.util.Set;
 
 /**
- * Makes the assignments by which an attempt's nodes open tasks from its last commit.
+ * Makes the assignments of the newest attempt of a history.
  *
- * @param level the feature level as the attempt began
- * @param stoppedMillis as in {@link Assignment}
+ * @param capture the operators to record in its first epoch
  */
-record Assignments(long attempt, Version version, int level, long stoppedMillis) {
-  /** For tasks that start where {@code history} ends, and record {@code capture} at first. */
-  Assignment of(History history, Set<Integer> tasks, Set<String> capture, boolean cautious) {
+record Assignments(
+    History history, Set<String> capture, int level, boolean cautious, long stoppedMillis) {
+  /** For a node that the attempt starts on. */
+  Assignment of(Set<Integer> tasks) {
+    return of(tasks, history.snapshots());
+  }
+
+  /** For a node that joins later. */
+  Assignment vacant() {
+    return of(Set.of(), List.of());
+  }
+
+  private Assignment of(Set<Integer> tasks, List<TaskSnapshot> restore) {
+    Version version = history.version();
     Plan restored = history.committed().plan();
     return new Assignment(
         version.submission(),
         version.plan(),
-        attempt,
+        history.attempt(),
         history.lastEpoch() + 1,
-        history.snapshots(),
+        restore,
         tasks,
         capture,
         restored.equals(version.plan()) ? null : restored,
         history.committedAttempt(),
-        carriesOn(history),
+        carriesOn(),
         history.pedigree(),
         level,
         cautious,
@@ -37,11 +49,11 @@ record Assignments(long attempt, Version version, int level, long stoppedMillis)
   /**
    * A rescale makes a version of the same request, and so does a step back, for its empty epoch.
    */
-  private boolean carriesOn(History history) {
+  private boolean carriesOn() {
     return history.epoch(history.lastEpoch()).filter(Epoch::isRestored).isEmpty()
         && history.versions().stream()
             .anyMatch(it ->
-                it.request().equals(version.request())
+                it.request().equals(history.version().request())
                     && history.committedAttempt() >= it.firstAttempt());
   }
 }

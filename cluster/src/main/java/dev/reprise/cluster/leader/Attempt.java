@@ -20,7 +20,9 @@ import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.MoveCounts;
 import dev.reprise.store.manifest.RunningClock;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of one attempt: it deploys the tasks, sends barriers, and gathers reports from
- * its {@link Crew}. It writes nothing; the leader asks it what may be committed.
+ * its {@link Crew}. Its {@link TaskMover} moves tasks at those barriers. It writes nothing; the
+ * leader asks it what may be committed.
  *
  * <pre>
  * DEPLOYING --all ready--&gt; RUNNING --last epoch, or a task or node failed--&gt; OVER
@@ -83,8 +86,9 @@ final class Attempt {
   private final long number;
   private final Version version;
   private final String pipeline;
-  private final Seating seating;
   private final Crew crew;
+  private final RollCall roll;
+  private final TaskMover mover;
   private final int level;
   private final RunningClock clock;
   private final Freezes freezes;
@@ -132,6 +136,7 @@ final class Attempt {
 
   private long weighedAt;
   private long steeredAt;
+  private long steeredRoll;
 
   /** Deploys the newest attempt of {@code history}. {@code wake} asks for a {@link #step}. */
   Attempt(
@@ -149,7 +154,7 @@ final class Attempt {
     this.captures = captures;
     this.shedding = shedding;
     this.context = context;
-    this.seating = seating;
+    roll = new RollCall(context, seating);
     crew = new Crew(context, seating.nodes(), this::fail);
     meter = new WorkMeter(history.version().plan(), seating);
     number = history.attempt();
@@ -172,11 +177,13 @@ final class Attempt {
             context.now(),
             openEpoch,
             version.submission().longestEpochMillis());
-    var assignments = new Assignments(number, version, level, clock.stoppedMillis());
+    var assignments = new Assignments(history, capture, level, cautious, clock.stoppedMillis());
+    mover = new TaskMover(context, crew, roll, seating, assignments.vacant());
+    captures.opening(number, openEpoch, members);
     for (Member member : members) {
-      captures.heard(number, member, members.size());
-      Assignment assignment = assignments.of(history, seating.tasksOf(member), capture, cautious);
-      context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, seating));
+      captures.heard(number, member);
+      Assignment share = assignments.of(seating.tasksOf(member));
+      context.env.send(member, new ControlMessage.Deploy(pipeline, number, share, seating, null));
     }
   }
 
@@ -212,11 +219,50 @@ final class Attempt {
   }
 
   List<Member> members() {
-    return seating.nodes();
+    return seating().nodes();
   }
 
+  /** Where the tasks run, as of the last commit. */
   Seating seating() {
-    return seating;
+    return mover.seating();
+  }
+
+  /** Whether tasks can move within this attempt. Otherwise they move only by {@link #retire}. */
+  boolean canMove() {
+    return level >= MoveCounts.FIRST_LEVEL
+        && context.env.movesTasks()
+        && phase != Phase.OVER
+        && moving == null;
+  }
+
+  /**
+   * Has tasks move at a barrier, which is sent {@code atOnce} or when it is due. It replaces any
+   * earlier call, and does nothing while {@link #isMoving}.
+   */
+  void move(Seating next, String why, boolean atOnce) {
+    if (canMove()) {
+      mover.wish(next, why, atOnce);
+    }
+  }
+
+  /** Takes back a {@link #move} whose barrier has not been sent. */
+  void stay() {
+    mover.withdraw();
+  }
+
+  /** Whether a {@link #move} waits for its barrier. */
+  boolean wantsToMove() {
+    return mover.hasWish();
+  }
+
+  /** True from a barrier that moves tasks until their new owners have opened them. */
+  boolean isMoving() {
+    return mover.isMoving();
+  }
+
+  /** Whether it would fail at the loss of any node that had a task in an epoch. */
+  boolean watchesNodesOf(Epoch epoch) {
+    return phase != Phase.OVER && epoch.attempt() == number && mover.keepsNodesOf(epoch.number());
   }
 
   /** Whether the node's process has been told to end. */
@@ -233,6 +279,7 @@ final class Attempt {
     if (!hurried) {
       moving = why;
       hurried = atOnce;
+      mover.withdraw();
     }
   }
 
@@ -314,6 +361,12 @@ final class Attempt {
     return new Entry.EpochCommitted(number, barrier.epoch(), closedStartWall, snapshots);
   }
 
+  /** Adds what {@link #commit} returned, and any move of tasks at its barrier. */
+  void propose(ChangeDraft draft, Entry.EpochCommitted commit) {
+    draft.add(commit);
+    mover.propose(draft);
+  }
+
   /** The timers of a Java pipeline go by the wall clock, so a restart would gain it nothing. */
   private boolean agedWhileFrozen(History history) {
     CodeFile file = version.submission().file();
@@ -351,6 +404,15 @@ final class Attempt {
     if (history.committedAttempt() == number) {
       lastCommit = history.lastEpoch();
     }
+    boolean moved = history.committedAttempt() == number && mover.follow(history);
+    if (moved) {
+      meter.reseat(seating());
+      shedding.retain(members());
+    }
+    if (phase == Phase.RUNNING) {
+      mover.gatherGuests();
+      roll.takeDeparted().forEach(this::stop);
+    }
     if (history.stopped()) {
       retire(STOPPED, true);
       stopBy = Math.min(stopBy, context.now() + STOP_MILLIS);
@@ -374,10 +436,11 @@ final class Attempt {
       considerBarrier(history, outputsBusy);
     }
     // Logs that give way to a slow checkpoint go on once they hear of its commit, as do held tasks.
-    if (phase == Phase.RUNNING
-        && wanted.lastEpoch() > committedBefore
-        && (!wanted.pending().isEmpty() || (barrier != null && barrier.holds()))
-        && openEpoch == openBefore) {
+    boolean commitAwaited =
+        wanted.lastEpoch() > committedBefore
+            && (moved || !wanted.pending().isEmpty() || (barrier != null && barrier.holds()))
+            && openEpoch == openBefore;
+    if (phase == Phase.RUNNING && (commitAwaited || steeredRoll != roll.roll().version())) {
       steer();
     }
   }
@@ -398,11 +461,20 @@ final class Attempt {
   void disconnected(Member peer) {
     if (crew.has(peer)) {
       crew.lose(peer, "closed its connection");
+    } else if (phase != Phase.OVER) {
+      mover.loseGuest(peer, "closed its connection");
     }
   }
 
   void receive(Member from, ControlMessage.ToLeader news) {
-    if (!crew.has(from) || phase == Phase.OVER) {
+    if (phase == Phase.OVER) {
+      return;
+    }
+    roll.heard(from, news);
+    if (!crew.has(from)) {
+      if (news instanceof ControlMessage.Abandoned abandoned) {
+        mover.loseGuest(from, abandoned.why());
+      }
       return;
     }
     switch (news) {
@@ -418,8 +490,13 @@ final class Attempt {
     if (phase != Phase.OVER) {
       phase = Phase.OVER;
       outcome = why;
-      crew.dismissAll(new ControlMessage.Stop(pipeline, number, lastCommit));
+      crew.dismiss();
+      roll.everyone().forEach(this::stop);
     }
+  }
+
+  private void stop(Member node) {
+    context.env.send(node, new ControlMessage.Stop(pipeline, number, lastCommit));
   }
 
   /** Chooses the operators to record in an epoch that is about to begin. */
@@ -437,24 +514,26 @@ final class Attempt {
       timer.endWithin(Caution.EPOCH_MILLIS);
     }
     boolean due = timer.isDue(history) && !outputsBusy;
-    if (!drained && !hurried && !due) {
+    if (!drained && !hurried && !mover.hurries() && !due) {
       return;
     }
     if (!drained) {
       retiring = moving;
     }
     boolean last = drained || retiring != null;
-    barrier =
+    var plain =
         new Barrier(
             openEpoch,
             last ? Set.of() : toRecord(openEpoch + 1),
             barrierHolds || retiring != null,
             Standing.of(history.snapshots()),
             InputProgress.of(version.plan(), version.submission().inputs(), history.snapshots()));
+    barrier = last ? plain : mover.grant(plain);
     age.barrierSent(openEpoch++);
+    captures.opening(number, openEpoch, mover.openSeating().nodes());
     cautiousEpochs = Math.max(0, cautiousEpochs - 1);
     closedStartWall = openedAtWall;
-    checkpoints = new Checkpoints(version.plan(), seating.nodes());
+    checkpoints = new Checkpoints(version.plan(), crew.members());
     openNextEpoch();
   }
 
@@ -467,32 +546,43 @@ final class Attempt {
 
   private void steer() {
     steeredAt = context.now();
-    var steer =
-        new ControlMessage.Steer(
-            pipeline,
-            number,
-            phase != Phase.DEPLOYING,
-            barrier,
-            wanted,
-            pressure.isHigh() && crew.allPrompt());
-    crew.send(steer);
+    steeredRoll = roll.roll().version();
+    boolean pressed = pressure.isHigh() && crew.allPrompt();
+    for (Member node : roll.everyone()) {
+      boolean works = crew.has(node);
+      context.env.send(
+          node,
+          new ControlMessage.Steer(
+              pipeline,
+              number,
+              phase != Phase.DEPLOYING,
+              works ? barrier : null,
+              wanted,
+              works && pressed,
+              roll.newsFor(node),
+              mover.takeOverFor(node)));
+    }
   }
 
   private void progress(Member from, Progress progress) {
     if (progress.usage() != null) {
       meter.add(from, progress.usage());
     }
-    captures.heard(number, from, seating.nodes().size());
+    captures.heard(number, from);
     shedding.roomUsed(from, progress.logRoomUsed());
     crew.progress(from, progress);
   }
 
   private void report(Member from, Report report) {
     crew.reported(from, report);
+    mover.reported(from, report);
     switch (report) {
       case Report.Checkpointed done -> {
         if (barrier != null && done.epoch() == barrier.epoch()) {
           checkpoints.add(from, done.snapshots());
+          if (barrier.moves()) {
+            crew.reseated(from);
+          }
           String doubled =
               checkpoints.isWhole() ? renamed.problem(checkpoints.snapshots().toList()) : null;
           if (doubled != null) {
@@ -521,9 +611,11 @@ final class Attempt {
     }
   }
 
-  /** As {@link Crew#blame}. */
-  void blame(Member member) {
-    crew.blame(member);
+  /** Takes a node's word that it can't reach another, unless it had no tasks to say that of. */
+  void blame(Member from, ControlMessage.Abandoned abandoned) {
+    if (abandoned.unreachable() != null && (abandoned.attempt() != number || crew.has(from))) {
+      crew.blame(abandoned.unreachable());
+    }
   }
 
   /** Whether it failed because its nodes were too busy to answer. */

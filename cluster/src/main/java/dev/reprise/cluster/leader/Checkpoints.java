@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The snapshots that end one epoch, as they come from the nodes that had tasks in it. */
+/** The snapshots that end one epoch, as they come from the nodes that were sent its barrier. */
 final class Checkpoints {
   private final Plan plan;
   private final List<Member> nodes;

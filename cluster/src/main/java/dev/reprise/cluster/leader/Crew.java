@@ -1,7 +1,6 @@
 package dev.reprise.cluster.leader;
 
 import dev.reprise.protocol.Context;
-import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.ControlMessage.Progress;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.OperatorGauge;
@@ -32,12 +31,29 @@ final class Crew {
   private boolean overloaded;
   private boolean dismissed;
 
-  /** {@code fail} ends the attempt for a reason, and must lead to {@link #dismissAll}. */
+  /** {@code fail} ends the attempt for a reason, and must lead to {@link #dismiss}. */
   Crew(Context context, List<Member> members, Consumer<String> fail) {
     this.context = context;
     this.fail = fail;
     liveness = new Liveness(context, members);
     members.forEach(member -> nodes.put(member, new Node()));
+  }
+
+  /** Takes in a node that has deployed, and has made so many reports. */
+  void add(Member member, int reports) {
+    var node = new Node();
+    node.reports = reports;
+    nodes.put(member, node);
+    liveness.add(member);
+  }
+
+  void remove(Member member) {
+    nodes.remove(member);
+    liveness.remove(member);
+  }
+
+  List<Member> members() {
+    return List.copyOf(nodes.keySet());
   }
 
   boolean has(Member member) {
@@ -79,14 +95,14 @@ final class Crew {
         .reduce(0, Math::max);
   }
 
-  void send(ControlMessage message) {
-    nodes.keySet().forEach(member -> context.env.send(member, message));
+  /** Says that the attempt is over. */
+  void dismiss() {
+    dismissed = true;
   }
 
-  /** Sends the attempt's last message. */
-  void dismissAll(ControlMessage.Stop stop) {
-    dismissed = true;
-    send(stop);
+  /** Says that the node's tasks have changed, so that it will say afresh when all are drained. */
+  void reseated(Member member) {
+    node(member).drained = false;
   }
 
   void progress(Member from, Progress progress) {

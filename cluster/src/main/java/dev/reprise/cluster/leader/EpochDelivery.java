@@ -166,9 +166,10 @@ final class EpochDelivery {
     Stamp stamp =
         newest.equals(last) ? commit.stamp() : Stamp.of(context.env.store(), history, newest);
     var footprint = new Footprint(stamp.forOutput(output), commit.read());
+    Seats seats = history.seatsIn(last);
     PublishingNodes publishers =
         context.errands.publishers(
-            history.nodes(), places(history, history.version(last.attempt()), snapshots));
+            seats.owning(), places(seats, history.version(last.attempt()), snapshots));
     Epoch oldest = history.epoch(given.getFirst().epoch()).orElseThrow();
     String committedUrl =
         requireNonNull(history.version(oldest.attempt()).submission().outputs().get(output));
@@ -282,10 +283,9 @@ final class EpochDelivery {
     return excused && !sharedWithLostHistory ? given.vouchedFor() : given;
   }
 
-  /** By the name of a staged object, where a task that wrote to it now runs. */
+  /** By the name of a staged object, the place of a task that wrote to it. */
   private static Map<String, Integer> places(
-      History history, Version version, List<TaskSnapshot> snapshots) {
-    Seats seats = history.seats();
+      Seats seats, Version version, List<TaskSnapshot> snapshots) {
     Map<String, Integer> places = new HashMap<>();
     for (TaskSnapshot task : snapshots) {
       int place = Math.max(0, seats.place(version.plan().tasks(task.operator()).get(task.index())));

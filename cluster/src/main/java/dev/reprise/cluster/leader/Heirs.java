@@ -99,7 +99,10 @@ final class Heirs {
 
   void propose(ChangeDraft draft) {
     History history = draft.history();
-    if (unwritten != null && history.mayCommit(number) && !unwritten.equals(history.seats())) {
+    if (unwritten != null
+        && history.mayCommit(number)
+        && unwritten.hasOwnersOf(history.seats())
+        && !unwritten.equals(history.seats())) {
       draft.add(new Entry.HeirsNamed(unwritten));
     }
   }

@@ -68,6 +68,7 @@ public final class Leader {
   private final Housekeeper housekeeper;
   private final WaitingRequests clients;
   private final MovePolicy movePolicy;
+  private final Restlessness restlessness;
   private final PendingCaptures captures;
   private final Shedding shedding = new Shedding();
   private final Backlog backlog;
@@ -108,6 +109,7 @@ public final class Leader {
     captures = new PendingCaptures(context, pipeline);
     housekeeper = new Housekeeper(context, pipeline, manifest, captures, guard, this::step);
     movePolicy = new MovePolicy(context, pipeline);
+    restlessness = new Restlessness(context, pipeline);
     clients =
         new WaitingRequests(
             context, publisher, cursors, housekeeper, guard, movePolicy, () -> attempt);
@@ -175,6 +177,7 @@ public final class Leader {
       attempt.tick();
       if (history != null && attempt.phase() != Phase.OVER) {
         movePolicy.tick(attempt, history);
+        restlessness.tick(attempt, history);
         backlog.observe(attempt.phase() == Phase.RUNNING ? attempt.gauges() : List.of());
       }
     }
@@ -229,10 +232,8 @@ public final class Leader {
   }
 
   public void receive(Member from, ControlMessage.ToLeader news) {
-    if (news instanceof ControlMessage.Abandoned abandoned
-        && abandoned.unreachable() != null
-        && attempt != null) {
-      attempt.blame(abandoned.unreachable());
+    if (news instanceof ControlMessage.Abandoned abandoned && attempt != null) {
+      attempt.blame(from, abandoned);
     }
     if (attempt != null && attempt.number() == news.attempt()) {
       attempt.receive(from, news);
@@ -492,18 +493,19 @@ public final class Leader {
     if (current != null
         && commit != null
         && draft.entries().isEmpty()
+        && !current.isMoving()
         && captures.awaitsOnly(commit.attempt(), commit.epoch())
         && sharing.commitWaits(current, commit)) {
       commit = null;
     }
-    if (commit != null) {
-      draft.add(commit);
+    if (current != null && commit != null) {
+      current.propose(draft, commit);
       captures.committing(draft.history().attempt(), draft.history().lastEpoch());
       open = true;
     }
     for (Epoch epoch : open ? draft.history().pending() : List.<Epoch>of()) {
-      boolean runs = current != null && current.number() == epoch.attempt() && tasksRun();
-      Entry verdict = captures.verdict(draft.history(), epoch, runs);
+      boolean watched = current != null && current.watchesNodesOf(epoch);
+      Entry verdict = captures.verdict(draft.history(), epoch, watched);
       if (verdict != null) {
         draft.add(verdict);
       }
@@ -639,6 +641,7 @@ public final class Leader {
         backlog.status(now),
         state == PipelineStatus.State.RUNNING ? movePolicy.capacity(now) : null,
         now.setbacks().latest(SETBACKS_IN_STATUS),
+        now.moves(),
         problem.text,
         now.crashes().isEmpty() ? null : now.crashes().getLast(),
         (now.ended() || now.stopped()) && !closing

@@ -44,12 +44,18 @@ final class Liveness {
     this.context = context;
     startedAt = context.now();
     promptFrom = startedAt + FIRST_PROMPT_MILLIS;
-    for (Member member : members) {
-      var answers = new Answers();
-      answers.heardAt = context.now();
-      answers.heardAtMonotonic = context.env.monotonicMillis();
-      nodes.put(member, answers);
-    }
+    members.forEach(this::add);
+  }
+
+  void add(Member member) {
+    var answers = new Answers();
+    answers.heardAt = context.now();
+    answers.heardAtMonotonic = context.env.monotonicMillis();
+    nodes.put(member, answers);
+  }
+
+  void remove(Member member) {
+    nodes.remove(member);
   }
 
   void heard(Member member) {

@@ -105,6 +105,11 @@ public final class MovePolicy {
   private long outgrownAttempt;
 
   private long targetRoster;
+  private @Nullable Seating seated;
+
+  /** Whether the reason is one that no move of tasks within the attempt can meet. */
+  private boolean restartNeeded;
+
   private @Nullable Reason reason;
   private Request.@Nullable Upgrade upgrade;
   private long upgradeAskedAt;
@@ -204,16 +209,23 @@ public final class MovePolicy {
       speeds.observe(attempt.number(), work, now);
       scale.observe(attempt, history, work);
     }
+    if (!attempt.seating().equals(seated)) {
+      seated = attempt.seating();
+      speeds.tasksMoved();
+      preparation.tick(attempt, history, null);
+    }
     heirs.tick(attempt, history);
     considerWidth(attempt, now);
     giveUpSickNodes(attempt, now);
-    prepare(attempt, history);
+    if (!attempt.isMoving()) {
+      prepare(attempt, history);
+    }
   }
 
   void receive(Member from, ControlMessage.Warmed answer, Attempt attempt) {
     heirs.receive(from, answer);
     preparation.receive(from, answer);
-    if (attempt.number() == measuredAttempt) {
+    if (attempt.number() == measuredAttempt && attempt.seating().equals(seated)) {
       retireIfReady(attempt);
     }
   }
@@ -275,7 +287,10 @@ public final class MovePolicy {
   }
 
   private void prepare(Attempt attempt, History history) {
+    attempt.stay();
     Request.Upgrade awaited = awaitedUpgrade(history);
+    restartNeeded =
+        awaited != null || history.version().firstAttempt() > attempt.number() || leaderLeaves();
     Plan plan = awaited == null ? history.version().plan() : awaited.plan();
     Submission next = awaited == null ? history.version().submission() : awaited.submission();
     Reason before = reason;
@@ -341,7 +356,15 @@ public final class MovePolicy {
     if (due != null
         && (due.haste == Haste.AT_ONCE || preparation.isReady(due.haste == Haste.AWAITED))) {
       // A crowd's pipelines each keep to their moment in the epoch, so as not to all move at once.
-      attempt.retire(due.why, due.haste != Haste.LEISURELY || !context.placement.crowded());
+      boolean atOnce = due.haste != Haste.LEISURELY || !context.placement.crowded();
+      if (!restartNeeded && attempt.canMove()) {
+        Preparation.Target target = preparation.target();
+        if (target != null) {
+          attempt.move(target.seating(), due.why, atOnce);
+        }
+        return;
+      }
+      attempt.retire(due.why, atOnce);
       if (due.haste != Haste.LEISURELY) {
         upgradeBy = Math.min(upgradeBy, context.now() + UPGRADE_PATIENCE_MILLIS);
       }

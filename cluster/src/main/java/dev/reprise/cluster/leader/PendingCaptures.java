@@ -15,6 +15,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskLog;
 import dev.reprise.store.manifest.Version;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,20 +42,44 @@ final class PendingCaptures {
   /** Logs may wait for as long as the capture would have been kept, and at least this long. */
   private static final long LEAST_WAIT_MILLIS = 3_600_000;
 
+  /**
+   * The nodes that had tasks in one epoch, and so have its logs.
+   *
+   * @param known all of them if this leader ran the epoch, and otherwise those that have said so
+   */
+  private record Holders(int count, Set<Member> known, Map<Member, Report.Recorded> reports) {
+    static final Holders UNKNOWN = new Holders(Integer.MAX_VALUE, Set.of(), Map.of());
+
+    Holders(int count) {
+      this(count, new HashSet<>(), new LinkedHashMap<>());
+    }
+
+    boolean allReported() {
+      return reports.size() == count;
+    }
+  }
+
   /** What is known of one attempt's logs. */
   private static final class Logs {
-    final Map<Long, Map<Member, Report.Recorded>> reports = new HashMap<>();
+    final Map<Long, Holders> epochs = new HashMap<>();
 
     /** Why each of these epochs will be a gap. */
     final Map<Long, String> lost = new HashMap<>();
 
     final Map<Member, Long> heardAt = new HashMap<>();
     final long since;
-    int nodes = Integer.MAX_VALUE;
     long lastProposed;
 
     Logs(long since) {
       this.since = since;
+    }
+
+    Holders of(long epoch) {
+      return epochs.getOrDefault(epoch, Holders.UNKNOWN);
+    }
+
+    void held(long epoch, int count, Member holder) {
+      epochs.computeIfAbsent(epoch, _ -> new Holders(count)).known.add(holder);
     }
   }
 
@@ -90,7 +117,7 @@ final class PendingCaptures {
     wanted = now;
     forfeiting &= !now.pending().isEmpty();
     attempts.forEach((attempt, logs) -> {
-      logs.reports.keySet().removeIf(epoch -> !now.includes(attempt, epoch));
+      logs.epochs.keySet().removeIf(epoch -> !now.includes(attempt, epoch));
       logs.lost.keySet().removeIf(epoch -> !now.includes(attempt, epoch));
     });
     attempts
@@ -112,28 +139,48 @@ final class PendingCaptures {
     logs(attempt).lost.put(epoch, why);
   }
 
-  /** Says that a node of an attempt with so many is alive, and has whatever logs it had. */
-  void heard(long attempt, Member node, int nodes) {
-    Logs logs = logs(attempt);
-    logs.nodes = nodes;
-    logs.heardAt.put(node, context.now());
+  /** Says which nodes have tasks in an epoch that is about to begin. */
+  void opening(long attempt, long epoch, List<Member> nodes) {
+    nodes.forEach(node -> logs(attempt).held(epoch, nodes.size(), node));
   }
 
+  /** Says that a node of an attempt is alive, and has whatever logs it had. */
+  void heard(long attempt, Member node) {
+    logs(attempt).heardAt.put(node, context.now());
+  }
+
+  /** A node that had no task in the epoch may report on it too, and that counts for nothing. */
   void add(long attempt, Member node, Report.Recorded report) {
-    if (wanted != null && wanted.includes(attempt, report.epoch())) {
-      Logs logs = logs(attempt);
-      logs.reports.computeIfAbsent(report.epoch(), _ -> new LinkedHashMap<>()).put(node, report);
+    Logs logs = logs(attempt);
+    Holders holders = logs.of(report.epoch());
+    if (holders.known.contains(node)) {
+      holders.reports.put(node, report);
       report.abandoned().values().forEach(why -> logs.lost.putIfAbsent(report.epoch(), why));
     }
   }
 
   void offered(ControlMessage.LogsHeld offer) {
     if (wanted != null) {
-      heard(offer.attempt(), offer.holder(), offer.nodes());
+      heard(offer.attempt(), offer.holder());
+      for (var epoch : nodesOfEpochs(offer, wanted).entrySet()) {
+        if (wanted.includes(offer.attempt(), epoch.getKey())) {
+          logs(offer.attempt()).held(epoch.getKey(), epoch.getValue(), offer.holder());
+        }
+      }
       offer.reports().forEach(report -> add(offer.attempt(), offer.holder(), report));
       offering.add(offer.holder());
       context.env.send(offer.holder(), new ControlMessage.LogsWanted(pipeline, wanted));
     }
+  }
+
+  /** A node of release 0.6.0 had tasks in every epoch of its attempt. */
+  private static Map<Long, Integer> nodesOfEpochs(
+      ControlMessage.LogsHeld offer, WantedLogs wanted) {
+    return offer.nodesOfEpochs() != null
+        ? offer.nodesOfEpochs()
+        : wanted.pending().stream()
+            .flatMap(run -> LongStream.rangeClosed(run.first(), run.last()).boxed())
+            .collect(Collectors.toMap(epoch -> epoch, _ -> offer.nodes()));
   }
 
   /**
@@ -160,7 +207,7 @@ final class PendingCaptures {
     Logs logs = logs(attempt);
     return wanted().pending().isEmpty()
         && !logs.lost.containsKey(epoch)
-        && logs.reports.getOrDefault(epoch, Map.of()).size() < logs.nodes;
+        && !logs.of(epoch).allReported();
   }
 
   /** Says that an epoch's commit is about to be written, and so may land at any time. */
@@ -168,22 +215,26 @@ final class PendingCaptures {
     logs(attempt).lastProposed = epoch;
   }
 
-  /** The entry that settles one of {@code history}'s pending epochs, or null if it must wait. */
-  @Nullable Entry verdict(History history, Epoch epoch, boolean attemptRuns) {
+  /**
+   * The entry that settles one of {@code history}'s pending epochs, or null if it must wait.
+   *
+   * @param watched whether a running attempt would notice the loss of any of the epoch's nodes
+   */
+  @Nullable Entry verdict(History history, Epoch epoch, boolean watched) {
     Version version = history.version(epoch.attempt());
     Logs logs = logs(epoch.attempt());
-    Map<Member, Report.Recorded> reports = logs.reports.getOrDefault(epoch.number(), Map.of());
+    Holders holders = logs.of(epoch.number());
     String lost = logs.lost.get(epoch.number());
     if (lost != null || version.submission().capture().isEmpty()) {
       return gap(version, epoch.number(), String.valueOf(lost));
-    } else if (reports.size() == logs.nodes) {
-      return judge(version, epoch, reports);
+    } else if (holders.allReported()) {
+      return judge(version, epoch, holders.reports);
     } else if (forfeiting) {
       return gap(version, epoch.number(), "the store is full");
     }
     boolean awaited = history.ended() || history.drained() || history.stopped();
     long patience = awaited ? SILENCE_MILLIS : ABSENCE_MILLIS;
-    if (!attemptRuns && absent(logs, reports.keySet(), context.now() - patience)) {
+    if (!watched && absent(logs, holders, context.now() - patience)) {
       return gap(version, epoch.number(), "a node was lost with its logs");
     }
     long longest = Math.max(LEAST_WAIT_MILLIS, version.submission().retention().millis());
@@ -193,12 +244,14 @@ final class PendingCaptures {
   }
 
   /** Whether a node that has yet to report has been silent since {@code time}. */
-  private static boolean absent(Logs logs, Set<Member> reported, long time) {
-    long heard =
-        logs.heardAt.entrySet().stream()
-            .filter(node -> node.getValue() >= time && !reported.contains(node.getKey()))
+  private static boolean absent(Logs logs, Holders holders, long time) {
+    long present =
+        holders.known.stream()
+            .filter(node ->
+                holders.reports.containsKey(node)
+                    || logs.heardAt.getOrDefault(node, logs.since) >= time)
             .count();
-    return logs.since < time && reported.size() + heard < logs.nodes;
+    return logs.since < time && present < holders.count;
   }
 
   private static Entry judge(Version version, Epoch epoch, Map<Member, Report.Recorded> reports) {

@@ -76,9 +76,14 @@ final class SpeedPolicy {
     return node.cores() * speeds.getOrDefault(node, 1.0);
   }
 
-  /** Once there is one, it stands until the attempt ends. */
+  /** Once there is one, it stands until the attempt ends or tasks move. */
   @Nullable Shift shift() {
     return shift;
+  }
+
+  void tasksMoved() {
+    number = 0;
+    shift = null;
   }
 
   void observe(long attempt, @Nullable Workload work, long now) {

@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the totals that an attempt's nodes report into its {@link Workload}. */
@@ -17,15 +19,40 @@ final class WorkMeter {
   private static final long WINDOW_MILLIS = 4_000;
 
   private final Plan plan;
-  private final Seating seating;
+  private Seating seating;
   private final Map<Member, List<Usage>> recent = new HashMap<>();
+
+  /** What each task had done when it was last reported, and the events of its earlier owners. */
+  private final Map<Integer, TaskWork> latest = new HashMap<>();
+
+  private final Map<Integer, Long> earlierEvents = new HashMap<>();
 
   WorkMeter(Plan plan, Seating seating) {
     this.plan = plan;
     this.seating = seating;
   }
 
+  /** Starts afresh, as tasks have moved. */
+  void reseat(Seating next) {
+    List<Member> before = seating.nodeOfTask();
+    List<Member> after = next.nodeOfTask();
+    for (TaskWork work : List.copyOf(latest.values())) {
+      if (!before.get(work.task()).equals(after.get(work.task()))) {
+        earlierEvents.merge(work.task(), work.events(), Long::sum);
+        latest.remove(work.task());
+      }
+    }
+    seating = next;
+    recent.clear();
+  }
+
+  /** It ignores what a node says while its tasks are changing. */
   void add(Member node, Usage usage) {
+    Set<Integer> tasks = seating.tasksOf(node);
+    if (!tasks.equals(usage.tasks().stream().map(TaskWork::task).collect(Collectors.toSet()))) {
+      return;
+    }
+    usage.tasks().forEach(work -> latest.put(work.task(), work));
     List<Usage> known = recent.computeIfAbsent(node, _ -> new ArrayList<>());
     known.add(usage);
     while (known.size() > 2 && usage.atMillis() - known.get(1).atMillis() >= WINDOW_MILLIS) {
@@ -70,6 +97,12 @@ final class WorkMeter {
         : recent.values().stream()
             .flatMap(known -> known.getLast().tasks().stream())
             .filter(work -> tasks.get(work.task()).operator().kind() == Plan.Kind.SOURCE)
+            .map(work ->
+                new TaskWork(
+                    work.task(),
+                    work.events() + earlierEvents.getOrDefault(work.task(), 0L),
+                    work.nanos(),
+                    work.backlog()))
             .toList();
   }
 }

@@ -198,8 +198,8 @@ final class LiveEnvironment implements Environment, Transport.Listener {
     } else if (message instanceof ControlMessage.Ping) {
       transport.sendAmongBatches(to, Messages.encode(message));
     } else if (message
-        instanceof ControlMessage.Deploy(var name, var attempt, var share, var seating)) {
-      transmit(to, new ControlMessage.Deploy(name, attempt, share.lean(), seating));
+        instanceof ControlMessage.Deploy(var name, var attempt, var share, var seating, var roll)) {
+      transmit(to, new ControlMessage.Deploy(name, attempt, share.lean(), seating, roll));
     } else {
       transmit(to, message);
     }

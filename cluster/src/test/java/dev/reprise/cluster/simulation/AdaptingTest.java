@@ -141,7 +141,7 @@ class AdaptingTest {
 
     assertThat(rig.timeUntil(() -> input.peak() > 2.5)).isLessThan(15_000);
     rig.time.run(200_000);
-    assertThat(ledger.history().attempt()).isEqualTo(2);
+    assertThat(ledger.seatings()).isEqualTo(2);
 
     rig.world.nodes.get(which).speed = 1;
     input.cores = 2.5;
@@ -162,7 +162,7 @@ class AdaptingTest {
     rig.world.nodes.getFirst().speed = 0.58;
     rig.time.run(40_000);
 
-    assertThat(ledger.history().attempt()).isOne();
+    assertThat(ledger.seatings()).isOne();
   }
 
   @Test

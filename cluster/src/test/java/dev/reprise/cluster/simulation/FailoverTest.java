@@ -235,7 +235,7 @@ class FailoverTest {
     assertThat(ledger.history().nodes()).isEqualTo(before.subList(0, 2));
     long gaps = rig.status("p").gaps();
     rig.world.restart();
-    rig.timeToResume(ledger);
+    rig.timeToReseat(ledger);
     assertThat(ledger.history().nodes()).isEqualTo(before);
     assertThat(rig.status("p").gaps()).isEqualTo(gaps);
   }

@@ -109,16 +109,17 @@ class HeirsTest {
     Map<Integer, String> before = Map.copyOf(ledger.hostOfTask);
 
     begin(change);
-    rig.timeUntil(() -> ledger.history().attempt() == 2);
+    rig.timeUntil(() -> ledger.seatings() == 2);
+    long epoch = ledger.history().lastEpoch();
     long lastCommit = ledger.history().epochs().getLast().commitMillis();
-    rig.timeUntil(() -> ledger.history().committedAttempt() == 2);
+    rig.timeUntil(() -> ledger.history().lastEpoch() > epoch);
 
     assertThat(Timeline.START_MILLIS + ledger.startedAt - lastCommit).isLessThan(1_000);
     assertThat(ledger.rolledBack).isZero();
     assertThat(ledger.coldestStart).isLessThanOrEqualTo(FEW_RUNS);
     assertThat(ledger.hostOfTask.equals(before)).isEqualTo(change == Planned.UPGRADE);
     rig.time.run(50_000);
-    assertThat(ledger.history().attempt()).isEqualTo(2);
+    assertThat(ledger.seatings()).isEqualTo(2);
   }
 
   /**
@@ -131,9 +132,9 @@ class HeirsTest {
       start(trial, 3, 4);
       List<Reply> replies = begin(change);
       int step = trial % 4;
-      rig.timeUntil(() -> step == 0 || ledger.heldEpoch > 0);
-      rig.timeUntil(() -> step < 2 || ledger.history().lastEpoch() == ledger.heldEpoch);
-      rig.timeUntil(() -> step < 3 || ledger.history().attempt() > 1);
+      rig.timeUntil(() -> step == 0 || ledger.turningEpoch > 0);
+      rig.timeUntil(() -> step < 2 || ledger.history().lastEpoch() == ledger.turningEpoch);
+      rig.timeUntil(() -> step < 3 || ledger.seatings() > 1);
       rig.time.run(step > 0 ? 0 : change == Planned.JOIN ? 12_000 : 300);
 
       rig.world.kill(rig.world.nodes.get(trial / 4 % rig.world.nodes.size()), false);

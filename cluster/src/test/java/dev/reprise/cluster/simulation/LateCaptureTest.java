@@ -60,7 +60,7 @@ class LateCaptureTest {
     stick(node, 5);
     List<Reply> replies = new ArrayList<>();
     world.ask(new Request.Drain(node.member.address(), false), replies::add);
-    assertThat(rig.timeToResume(ledger)).isLessThan(2_000);
+    assertThat(rig.timeToReseat(ledger)).isLessThan(2_000);
     rig.time.run(30_000);
     assertThat(replies).isEmpty();
     node.logsStuck = false;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.NeededSnapshots;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
@@ -81,11 +82,14 @@ final class Ledger {
   /** The epoch that went back to earlier snapshots, if one did. */
   private Entry.EpochCommitted restore;
 
-  /** When tasks of a new attempt last started, in simulated time. */
+  /** When tasks last started in a new attempt or on a new node, in simulated time. */
   long startedAt;
 
   /** The most runs that any task has had to fetch as it started. */
   long coldestStart;
+
+  /** The last epoch whose barrier held or moved the tasks. */
+  long turningEpoch;
 
   /** The last epoch whose barrier held the tasks, and how many nodes' tasks ended without one. */
   long heldEpoch;
@@ -101,6 +105,7 @@ final class Ledger {
   int forgeries;
 
   final Places places;
+  final Owners owners = new Owners();
 
   /** Sees each change, after the history that it follows. */
   BiConsumer<History, Change> changing = (_, _) -> {};
@@ -144,6 +149,11 @@ final class Ledger {
     return histories.getLast();
   }
 
+  /** How many times its tasks have been placed, by a start or by a move. */
+  long seatings() {
+    return history().attempt() + (history().moves() == null ? 0 : history().moves().count());
+  }
+
   /** Whether this request ever made a version. */
   boolean made(String request) {
     return histories.stream()
@@ -173,6 +183,7 @@ final class Ledger {
     fence = change.fence();
     History before = history();
     changing.accept(before, change);
+    owners.changing(before, change);
     histories.add(before.after(change));
     places.changed(history());
     boolean restores =
@@ -341,6 +352,13 @@ final class Ledger {
     // A paused leader may deploy long after, so the moment that counts is the attempt's entry.
     History atStart =
         histories.stream().filter(h -> h.attempt() == attempt).findFirst().orElseThrow();
+    if (assignment.tasks().isEmpty()) {
+      check(
+          assignment.firstEpoch() == atStart.lastEpoch() + 1 && assignment.restore().isEmpty(),
+          "a node joins an attempt with no state",
+          attempt);
+      return;
+    }
     check(
         assignment.firstEpoch() == atStart.lastEpoch() + 1
             && assignment.restore().equals(atStart.snapshots()),
@@ -361,8 +379,24 @@ final class Ledger {
 
   void started(Member node, Assignment assignment) {
     world.time.note(pipeline, "attempt", assignment.attempt(), "starts on", node.id());
-    startedAt = world.time.now();
+    startedAt = assignment.tasks().isEmpty() ? startedAt : world.time.now();
     assignment.tasks().forEach(task -> hostOfTask.put(task, node.address()));
+  }
+
+  /** Checks that tasks which have moved open from the commit of the epoch at whose end they did. */
+  void takingOver(
+      Member node, Assignment of, long epoch, Set<Integer> tasks, List<TaskSnapshot> snapshots) {
+    world.time.note(pipeline, "tasks", tasks, "open on", node.id(), "after epoch", epoch);
+    History then =
+        histories.stream().filter(it -> it.lastEpoch() == epoch).findFirst().orElse(null);
+    check(
+        then != null
+            && then.committedAttempt() == of.attempt()
+            && snapshots.equals(NeededSnapshots.of(tasks, of.plan(), then.snapshots())),
+        "a task that moves opens from its barrier's commit",
+        epoch);
+    tasks.forEach(task -> hostOfTask.put(task, node.address()));
+    startedAt = world.time.now();
   }
 
   void barrier(long epoch) {

@@ -5,6 +5,7 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.TaskWork;
 import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -45,10 +46,19 @@ final class ModelLoad {
       step();
       attempt = assignment.attempt();
       tasks = assignment.plan().tasks();
-      nodeOfTask = nodes;
+      nodeOfTask = new ArrayList<>(nodes);
       events = new double[tasks.size()];
       millis = new double[tasks.size()];
       busy = new double[tasks.size()];
+    }
+  }
+
+  void moved(long ofAttempt, int task, Member to) {
+    if (ofAttempt == attempt) {
+      step();
+      nodeOfTask.set(task, to);
+      events[task] = 0;
+      millis[task] = 0;
     }
   }
 

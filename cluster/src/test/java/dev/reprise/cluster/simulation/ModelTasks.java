@@ -10,6 +10,7 @@ import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.data.record.Keys;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.NodeShare;
+import dev.reprise.protocol.Roll;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.OperatorGauge;
@@ -44,8 +45,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -53,7 +56,7 @@ import java.util.stream.Stream;
  * Stands in for the engine on one node. A source reads one line a millisecond from each partition,
  * and stages the range that it read as its output. A keyed task adds a run each epoch, and now and
  * then compacts them into one that a later snapshot names first. Most of what a barrier writes goes
- * in packs.
+ * in packs. A task that moves here opens from its snapshot, and until then no barrier passes.
  */
 final class ModelTasks implements NodeShare {
   static final int PARTITIONS = 4;
@@ -114,14 +117,28 @@ final class ModelTasks implements NodeShare {
   private final SimulatedNode node;
   private final Timeline time;
   private final Assignment assignment;
-  private final List<Member> nodeOfTask;
+  private final int seat;
   private final Consumer<Report> reports;
   private final Ledger ledger;
-  private final List<Plan.Task> tasks;
   private final long lines;
   private final Map<Integer, Long> positions = new TreeMap<>();
   private final Map<Integer, List<Run>> runs = new TreeMap<>();
   private final Map<Long, ModelRoom.Logs> waiting = new TreeMap<>();
+  private Map<Integer, Member> nodes;
+
+  /** The seat of each task in the open epoch, or nothing until a guest has been sent a barrier. */
+  private List<Integer> places;
+
+  private List<Plan.Task> tasks = List.of();
+
+  /** The tasks that came at the last barrier, until they are open. */
+  private Set<Integer> arriving = Set.of();
+
+  private boolean opening;
+
+  /** Counts the changes of its tasks, after each of which it says again that they are drained. */
+  private int reseatings;
+
   private Set<String> capture;
   private long epoch;
   private long readAt;
@@ -133,37 +150,61 @@ final class ModelTasks implements NodeShare {
   ModelTasks(
       SimulatedNode node,
       Assignment assignment,
-      List<Member> nodeOfTask,
+      Map<Integer, Member> nodes,
+      List<Integer> places,
       Consumer<Report> reports) {
     this.node = node;
     this.assignment = assignment;
-    this.nodeOfTask = nodeOfTask;
+    this.nodes = nodes;
+    this.places = assignment.tasks().isEmpty() ? List.of() : places;
+    seat = new Roll(0, nodes, List.of()).seatOf(node.member);
     this.reports = reports;
     time = node.time;
     ledger = node.world.ledger(assignment.submission().name());
     lines = Long.parseLong(assignment.submission().parameters().get("lines"));
     capture = assignment.capture();
     epoch = assignment.firstEpoch();
-    tasks =
-        assignment.plan().tasks().stream()
-            .filter(t -> assignment.tasks().contains(t.id()))
-            .toList();
-    tasks.forEach(this::restore);
+    ledger.owners.deployed(assignment.attempt(), seat, node.member);
+    open(assignment.tasks(), assignment.restore());
+  }
+
+  private void open(Set<Integer> ids, List<TaskSnapshot> snapshots) {
+    List<Plan.Task> opened = ids.stream().sorted().map(assignment.plan().tasks()::get).toList();
+    opened.forEach(task -> restore(task, snapshots));
+    tasks = Stream.concat(tasks.stream(), opened.stream()).toList();
+  }
+
+  private void fetchRuns() {
+    for (List<Run> own : runs.values()) {
+      long cold = own.stream().filter(run -> node.disk.cached.add(run.object())).count();
+      ledger.coldestStart = Math.max(ledger.coldestStart, cold);
+    }
+  }
+
+  private void reportOnceDrained() {
+    int then = ++reseatings;
+    long unread = positions.values().stream().mapToLong(read -> lines - read).max().orElse(0);
+    later(
+        unread,
+        () -> {
+          if (then == reseatings) {
+            reports.accept(new Report.Drained());
+          }
+        });
   }
 
   @Override
   public void start() {
     readAt = time.now();
     ledger.started(node.member, assignment);
+    reportOnceDrained();
+    if (tasks.isEmpty()) {
+      return;
+    }
     if (node.world.input != null) {
-      node.world.input.started(assignment, nodeOfTask);
+      node.world.input.started(assignment, places.stream().map(nodes::get).toList());
     }
-    for (List<Run> own : runs.values()) {
-      long cold = own.stream().filter(run -> node.disk.cached.add(run.object())).count();
-      ledger.coldestStart = Math.max(ledger.coldestStart, cold);
-    }
-    long unread = positions.values().stream().mapToLong(read -> lines - read).max().orElse(0);
-    later(unread, () -> reports.accept(new Report.Drained()));
+    fetchRuns();
     reportInput(epoch);
     if (time.chance(node.world.crashChance)) {
       later(time.between(0, node.world.crashWithinMillis), this::crash);
@@ -185,6 +226,18 @@ final class ModelTasks implements NodeShare {
 
   @Override
   public void inject(Barrier barrier) {
+    if (places.isEmpty()) {
+      Violation.check(barrier.places().contains(seat), "a guest's first barrier seats it", barrier);
+      epoch = barrier.epoch();
+    } else {
+      Violation.check(places.contains(seat), "a node that has left gets no barrier", barrier);
+    }
+    Violation.check(
+        barrier.places().stream()
+            .allMatch(
+                it -> nodes.containsKey(it) && ledger.owners.hasDeployed(assignment.attempt(), it)),
+        "a barrier names only seats that are deployed and met",
+        barrier);
     Violation.check(barrier.epoch() == epoch, "barriers come in order", barrier);
     // Each keyed task's snapshot names its epoch as the time after which it owes results.
     Violation.check(
@@ -194,9 +247,12 @@ final class ModelTasks implements NodeShare {
                 .anyMatch(it -> it.state() == Standing.State.IDLE && it.owedAfter() == epoch - 1),
         "a barrier says how the epoch before its own ended",
         barrier);
-    checkProgress(barrier);
+    if (!places.isEmpty()) {
+      checkProgress(barrier);
+    }
     ledger.barrier(barrier.epoch());
     ledger.heldEpoch = barrier.holds() ? epoch : ledger.heldEpoch;
+    ledger.turningEpoch = barrier.holds() || barrier.moves() ? epoch : ledger.turningEpoch;
     align(barrier);
   }
 
@@ -275,32 +331,77 @@ final class ModelTasks implements NodeShare {
   }
 
   @Override
-  public void meet(Map<Integer, Member> nodes) {}
+  public void meet(Map<Integer, Member> present) {
+    Violation.check(
+        !present.containsKey(seat) || present.keySet().containsAll(places),
+        "no node leaves with a task",
+        present);
+    nodes = present;
+  }
 
   @Override
-  public void takeOver(long epoch, List<TaskSnapshot> snapshots) {}
+  public void takeOver(long ended, List<TaskSnapshot> snapshots) {
+    if (arriving.isEmpty() || opening) {
+      return;
+    }
+    Violation.check(ended == epoch - 1, "tasks are taken over from the last barrier", ended);
+    opening = true;
+    later(
+        time.between(1, 30),
+        () -> {
+          ledger.takingOver(node.member, assignment, ended, arriving, snapshots);
+          open(arriving, snapshots);
+          fetchRuns();
+          if (node.world.input != null) {
+            arriving.forEach(id -> node.world.input.moved(assignment.attempt(), id, node.member));
+          }
+          arriving = Set.of();
+          opening = false;
+          reports.accept(new Report.TookOver(ended));
+          reportOnceDrained();
+        });
+  }
+
+  private void reseat(List<Integer> next) {
+    places = next;
+    reseatings++;
+    tasks = tasks.stream().filter(task -> next.get(task.id()) == seat).toList();
+    Set<Integer> kept = tasks.stream().map(Plan.Task::id).collect(Collectors.toSet());
+    runs.keySet().retainAll(kept);
+    positions
+        .keySet()
+        .removeIf(partition ->
+            tasks.stream()
+                .noneMatch(
+                    it -> isSource(it) && partition % it.operator().parallelism() == it.index()));
+    arriving =
+        IntStream.range(0, next.size())
+            .filter(task -> next.get(task) == seat && !kept.contains(task))
+            .boxed()
+            .collect(Collectors.toCollection(TreeSet::new));
+  }
 
   @Override
   public void close() {
-    ledger.rolledBack += ledger.heldEpoch == ledger.history().lastEpoch() ? 0 : 1;
+    boolean idle = tasks.isEmpty() && arriving.isEmpty();
+    ledger.rolledBack += idle || ledger.heldEpoch == ledger.history().lastEpoch() ? 0 : 1;
     closed = true;
   }
 
-  private void restore(Plan.Task task) {
+  private void restore(Plan.Task task, List<TaskSnapshot> snapshots) {
     int parallelism = task.operator().parallelism();
     if (task.operator().kind() == Plan.Kind.SOURCE) {
       for (int partition = task.index(); partition < PARTITIONS; partition += parallelism) {
         positions.put(partition, 0L);
       }
-      assignment.restore().stream()
+      snapshots.stream()
           .flatMap(snapshot -> snapshot.positions().stream())
+          .filter(position -> position.partition() % parallelism == task.index())
           .forEach(position -> positions.replace(position.partition(), position.lines()));
       return;
     }
     List<TaskSnapshot> before =
-        assignment.restore().stream()
-            .filter(s -> s.operator().equals(task.operator().name()))
-            .toList();
+        snapshots.stream().filter(s -> s.operator().equals(task.operator().name())).toList();
 
     List<Run> own = Runs.forTask(before, firstGroup(task, 0), firstGroup(task, 1) - 1);
     runs.put(
@@ -326,12 +427,14 @@ final class ModelTasks implements NodeShare {
 
   /** A barrier passes only while this node hears every other. */
   private void align(Barrier barrier) {
-    if (nodeOfTask.stream().allMatch(peer -> node.world.network.joined(peer, node.member))) {
+    if (arriving.isEmpty()
+        && Stream.concat(places.stream(), barrier.places().stream())
+            .allMatch(peer -> node.world.network.joined(nodes.get(peer), node.member))) {
       later(
           node.barrierDelayMillis + node.illness.barrierMillis() + time.between(0, 10),
           () -> endEpoch(barrier));
     } else {
-      later(200, () -> align(barrier));
+      later(arriving.isEmpty() ? 200 : 5, () -> align(barrier));
     }
   }
 
@@ -344,14 +447,22 @@ final class ModelTasks implements NodeShare {
     var checkpoint = new Checkpoint();
     owedResults = !node.world.inputPaused;
     List<TaskSnapshot> snapshots = tasks.stream().map(task -> snapshot(task, checkpoint)).toList();
+    tasks.forEach(task -> ledger.owners.ran(assignment.attempt(), epoch, task, node.member));
     checkpoint.state.send(checkpoint.uploads);
     checkpoint.output.send(checkpoint.uploads);
     PublishedFile.of(snapshots).stream()
         .filter(file -> Connectors.isFolder(assignment.submission().outputs().get(file.output())))
         .forEach(file -> copyEarly(file, checkpoint));
-    checkpoint.uploads.whenDone(
-        () -> reports.accept(new Report.Checkpointed(barrier.epoch(), snapshots)));
     record(barrier.epoch());
+    if (barrier.moves()) {
+      reseat(barrier.places());
+    }
+    checkpoint.uploads.whenDone(() -> {
+      reports.accept(new Report.Checkpointed(barrier.epoch(), snapshots));
+      if (barrier.moves() && arriving.isEmpty()) {
+        reportOnceDrained();
+      }
+    });
     readAt = time.now();
     capture = barrier.captureNext();
     epoch++;
@@ -494,7 +605,9 @@ final class ModelTasks implements NodeShare {
         logs.add(new TaskLog(operator, task.index(), new Extent(name, 0, 1, 0), 1));
       }
     }
-    ledger.recording(assignment.attempt(), ended, capture);
+    if (!tasks.isEmpty()) {
+      ledger.recording(assignment.attempt(), ended, capture);
+    }
     var landed = new Report.Recorded(ended, logs, objects, Map.of());
     if (logs.isEmpty()) {
       reports.accept(landed);

@@ -45,7 +45,7 @@ class PlacementTest {
 
     for (String name : names) {
       assertThat(runsOn(name, node)).isFalse();
-      assertThat(history(name).attempt()).isEqualTo(touched.contains(name) ? 2 : 1);
+      assertThat(seatings(name)).isEqualTo(touched.contains(name) ? 2 : 1);
       assertThat(history(name).published()).isEqualTo(touched.contains(name) ? 1 : 0);
     }
     assertNoGaps();
@@ -131,7 +131,7 @@ class PlacementTest {
       rig.world.loads.put("p1", 0.1);
       rig.time.run(30_000);
     }
-    assertThat(history("p1").attempt()).isLessThanOrEqualTo(8);
+    assertThat(seatings("p1")).isLessThanOrEqualTo(8);
   }
 
   @Test
@@ -157,10 +157,10 @@ class PlacementTest {
     names.forEach(name ->
         loads.merge(history(name).nodes().getFirst(), rig.world.loads.get(name), Double::sum));
     assertThat(loads.values()).hasSize(6).allMatch(load -> load > 0.19 && load < 0.5);
-    List<Long> attempts = names.stream().map(name -> history(name).attempt()).toList();
+    List<Long> attempts = names.stream().map(this::seatings).toList();
     assertThat(attempts).allMatch(attempt -> attempt <= 3);
     rig.time.run(900_000);
-    assertThat(names).map(name -> history(name).attempt()).isEqualTo(attempts);
+    assertThat(names).map(this::seatings).isEqualTo(attempts);
     assertNoGaps();
   }
 
@@ -198,6 +198,10 @@ class PlacementTest {
 
   private History history(String name) {
     return rig.world.ledger(name).history();
+  }
+
+  private long seatings(String name) {
+    return rig.world.ledger(name).seatings();
   }
 
   private boolean runsOn(String name, SimulatedNode node) {

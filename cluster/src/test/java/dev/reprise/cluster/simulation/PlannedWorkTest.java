@@ -28,7 +28,7 @@ class PlannedWorkTest {
       rig.status(new Request.Switch("p", false, 1));
       rig.time.run(10_000);
 
-      assertThat(ledger.history().attempt()).isGreaterThan(8);
+      assertThat(ledger.seatings()).isGreaterThan(8);
       assertThat(rig.status("p").setbacks().failures())
           .as("%s", ledger.history().setbacks())
           .isZero();

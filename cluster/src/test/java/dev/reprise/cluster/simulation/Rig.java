@@ -20,7 +20,11 @@ final class Rig {
   final Timeline time;
 
   Rig(long seed, int nodes) {
-    world = new World(seed, nodes, 0);
+    this(new World(seed, nodes, 0));
+  }
+
+  Rig(World world) {
+    this.world = world;
     time = world.time;
     time.run(2_000);
   }
@@ -80,6 +84,16 @@ final class Rig {
     long start = time.now();
     assertThat(time.runUntil(done, 300_000)).as(time::story).isTrue();
     return time.now() - start;
+  }
+
+  /** The time until tasks start in a new seating, with or without a restart, that commits. */
+  long timeToReseat(Ledger ledger) {
+    long start = time.now();
+    long before = ledger.seatings();
+    timeUntil(() -> ledger.seatings() > before);
+    long epoch = ledger.history().lastEpoch();
+    timeUntil(() -> ledger.history().lastEpoch() > epoch);
+    return ledger.startedAt - start;
   }
 
   /** The time until tasks start in an attempt that goes on to commit. */

@@ -63,6 +63,7 @@ final class Scenario {
     world.runBytes = shape.nextBoolean() ? 500 : 20_000_000;
 
     world.runsAnObject = shape.nextInt(10) == 0 ? 64 : 1;
+    world.restlessMillis = shape.nextBoolean() ? 0 : shape.nextLong(1, 4_000);
   }
 
   /** Returns the world as it ended, or throws an error that says how to run the seed again. */

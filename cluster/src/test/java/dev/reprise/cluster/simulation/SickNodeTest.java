@@ -38,9 +38,9 @@ class SickNodeTest {
     assertThat(sick()).containsOnlyKeys(node.member.id());
 
     rig.time.run(5_000);
-    long attempt = ledger.history().attempt();
+    long seatings = ledger.seatings();
     rig.time.run(300_000);
-    assertThat(ledger.history().attempt()).isEqualTo(attempt);
+    assertThat(ledger.seatings()).isEqualTo(seatings);
 
     node.illness = Illness.NONE;
     assertThat(rig.timeUntil(() -> runsOn(node))).isLessThan(20_000);
@@ -54,7 +54,7 @@ class SickNodeTest {
       node.illness = runsOn(node) ? Illness.SLOW_PROCESSOR : Illness.NONE;
       rig.time.run(1_000);
     }
-    assertThat(ledger.history().attempt()).isBetween(6L, 16L);
+    assertThat(ledger.seatings()).isBetween(6L, 16L);
   }
 
   @Test

@@ -109,7 +109,9 @@ final class SimulatedNode extends Host implements Environment {
           !world.copyWaits, "a copy runs nothing until it is restored", deploy.pipeline());
       world.ledger(deploy.pipeline()).deploying(member, deploy.assignment());
     }
-    world.network.send(member, to, message);
+    if (!world.intercepts.test(new World.Sent(this, to, message))) {
+      world.network.send(member, to, message);
+    }
   }
 
   @Override
@@ -235,6 +237,16 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
+  public long restlessMillis() {
+    return world.restlessMillis;
+  }
+
+  @Override
+  public boolean movesTasks() {
+    return true;
+  }
+
+  @Override
   public String processors() {
     return cores;
   }
@@ -280,7 +292,6 @@ final class SimulatedNode extends Host implements Environment {
       Consumer<Report> reports,
       Consumer<NodeShare> ready,
       Consumer<Exception> failed) {
-    List<Member> nodeOfTask = places.stream().map(nodes::get).toList();
     Violation.check(
         assignment.level() <= levels.newest(),
         "no task runs at a level that its release lacks",
@@ -293,7 +304,7 @@ final class SimulatedNode extends Host implements Environment {
           } else if (illness == Illness.FULL_DISK) {
             failed.accept(new IOException("no space left on device"));
           } else {
-            ready.accept(new ModelTasks(this, assignment, nodeOfTask, reports));
+            ready.accept(new ModelTasks(this, assignment, nodes, places, reports));
           }
         });
   }

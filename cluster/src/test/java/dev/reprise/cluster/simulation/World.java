@@ -1,6 +1,7 @@
 package dev.reprise.cluster.simulation;
 
 import dev.reprise.data.record.Rule;
+import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
@@ -23,6 +24,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** A simulated cluster, with its store, output folder and network. */
 final class World {
@@ -138,6 +140,14 @@ final class World {
 
   /** How far the other operators' watermarks are behind the sources'. */
   long queuedMillis;
+
+  /** How often leaders move tasks at random, or 0. */
+  long restlessMillis;
+
+  record Sent(SimulatedNode from, Member to, ControlMessage message) {}
+
+  /** Sees each message that a node sends, which is lost if it returns true. */
+  Predicate<Sent> intercepts = _ -> false;
 
   boolean everFull;
   long storeCalls;

@@ -11,6 +11,7 @@ import dev.reprise.fixtures.Fuzz;
 import dev.reprise.protocol.Checkup;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Roll;
 import dev.reprise.protocol.Roster;
 import dev.reprise.protocol.WantedLogs;
 import dev.reprise.runtime.ProcessorShare;
@@ -190,12 +191,15 @@ class PacketTest {
                 true,
                 new Barrier(7, Set.of("s")),
                 new WantedLogs(2, 7, List.of(new WantedLogs.Run(1, 3, 5)), true),
-                true),
+                true,
+                new Roll(2, Map.of(4, members.getFirst()), List.of(4)),
+                new ControlMessage.TakeOver(6, List.of())),
             new ControlMessage.LogsHeld(
                 "p",
                 1,
                 new Member("n", "host", 1, 2),
                 3,
+                Map.of(3L, 2),
                 List.of(new Report.Recorded(3, List.of(), List.of(), Map.of("in", "lost")))),
             new ControlMessage.Abandoned("p", 1, "why", members.getFirst()));
     Fuzz.run(

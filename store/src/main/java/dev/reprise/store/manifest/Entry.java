@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.AttemptStarted.class),
   @JsonSubTypes.Type(Entry.AttemptEnded.class),
   @JsonSubTypes.Type(Entry.HeirsNamed.class),
+  @JsonSubTypes.Type(Entry.TasksMoved.class),
   @JsonSubTypes.Type(Entry.ScalingSet.class),
   @JsonSubTypes.Type(Entry.EpochCommitted.class),
   @JsonSubTypes.Type(Entry.Amended.class),
@@ -79,6 +80,12 @@ public sealed interface Entry {
 
   /** The newest attempt's tasks have other heirs from now on. Their owners are the same. */
   record HeirsNamed(Seats seats) implements Entry {}
+
+  /**
+   * The newest attempt's tasks have these owners and heirs from the next epoch on. It follows the
+   * commit of an epoch, in the same change.
+   */
+  record TasksMoved(String reason, Seats seats) implements Entry {}
 
   /** From now on it chooses its own parallelism within these bounds, or with null does not. */
   record ScalingSet(@Nullable Scaling scaling) implements Entry {}

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param fence that change's fence
  * @param versions those that {@code epochs} ran and the newest, oldest first
  * @param attempt the newest attempt, or 0
- * @param nodes where that attempt runs, as in {@link Entry.AttemptStarted}
+ * @param nodes where that attempt runs now
  * @param lastEpoch the last committed epoch, or 0
  * @param snapshots that epoch's snapshots
  * @param lateRecords those that missed a window, in all committed epochs
@@ -43,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * @param storedTakeovers the number of each leader's first change, but for change 1; null if none
  *     is known
  * @param storedAmendments by epoch, for those of {@code epochs} that have one; null if none has
+ * @param moves null until a task has moved within an attempt
+ * @param seatsBeforeMove those that the last of {@code moves} replaced
  */
 public record History(
     long change,
@@ -74,7 +76,9 @@ public record History(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastRescale,
     @Nullable Pedigree storedPedigree,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> storedTakeovers,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Amendment> storedAmendments) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Amendment> storedAmendments,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MoveCounts moves,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Seats seatsBeforeMove) {
 
   public History {
     epochs = EpochTable.from(epochs);
@@ -120,6 +124,8 @@ public record History(
           false,
           0,
           0,
+          null,
+          null,
           null,
           null,
           null);
@@ -215,6 +221,16 @@ public record History(
       return storedSeats;
     }
     return nodes.isEmpty() ? Seats.NONE : Seats.inTurn(nodes, version(attempt).plan());
+  }
+
+  /** Where a recent epoch's output is likeliest to be at hand: with the owners that made it. */
+  public Seats seatsIn(Epoch epoch) {
+    return moves != null
+            && seatsBeforeMove != null
+            && epoch.attempt() == attempt
+            && epoch.number() <= moves.lastEpoch()
+        ? seatsBeforeMove
+        : seats();
   }
 
   /** The number that the next attempt must have. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -40,6 +41,8 @@ final class HistoryFold {
   private long attempt;
   private List<String> nodes;
   private @Nullable Seats seats;
+  private @Nullable MoveCounts moves;
+  private @Nullable Seats seatsBeforeMove;
   private @Nullable Scaling scaling;
   private long lastEpoch;
   private List<TaskSnapshot> snapshots;
@@ -70,6 +73,8 @@ final class HistoryFold {
     attempt = base.attempt();
     nodes = base.nodes();
     seats = base.storedSeats();
+    moves = base.moves();
+    seatsBeforeMove = base.seatsBeforeMove();
     scaling = base.scaling();
     lastEpoch = base.lastEpoch();
     snapshots = base.snapshots();
@@ -150,7 +155,9 @@ final class HistoryFold {
         lastRescale,
         pedigree.equals(Pedigree.NONE) ? null : pedigree,
         takeovers.isEmpty() ? null : List.copyOf(takeovers),
-        amendments.isEmpty() ? null : Collections.unmodifiableMap(new TreeMap<>(amendments)));
+        amendments.isEmpty() ? null : Collections.unmodifiableMap(new TreeMap<>(amendments)),
+        moves,
+        seatsBeforeMove);
   }
 
   private void apply(Entry entry, long now) {
@@ -194,6 +201,7 @@ final class HistoryFold {
         lastEviction = change + 1;
       }
       case Entry.HeirsNamed named -> seats = named.seats();
+      case Entry.TasksMoved moved -> move(moved, now);
       case Entry.ScalingSet set -> {
         scaling = set.scaling();
         lastRescale = change + 1;
@@ -269,6 +277,22 @@ final class HistoryFold {
       }
       case Entry.Collected collected -> collect(collected.epochs());
     }
+  }
+
+  private void move(Entry.TasksMoved moved, long now) {
+    History before = history();
+    require(
+        before.committedAttempt() == attempt && before.mayCommit(attempt),
+        "moves the tasks of an attempt that is not committing");
+    Seats was = before.seats();
+    long tasks =
+        before.version(attempt).plan().tasks().stream()
+            .filter(task -> !Objects.equals(was.owner(task), moved.seats().owner(task)))
+            .count();
+    moves = (moves == null ? MoveCounts.NONE : moves).plus(tasks, lastEpoch, now, moved.reason());
+    seatsBeforeMove = was;
+    seats = moved.seats();
+    nodes = List.copyOf(seats.owning());
   }
 
   /** One that was cancelled with output left may still have its places put back by a restore. */
@@ -410,7 +434,8 @@ final class HistoryFold {
     crashes.clear();
     nodes = List.of();
     snapshots = List.of();
-    seats = null;
+    seats = seatsBeforeMove = null;
+    moves = null;
     scaling = null;
     deliveries = null;
     lastEpoch = published = lateRecords = departedRecords = endMillis = switches = 0;

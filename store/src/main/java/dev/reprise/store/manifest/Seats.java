@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +36,39 @@ public record Seats(
     return owners.size() == plan.operators().size()
         && plan.operators().stream()
             .allMatch(it -> owners.getOrDefault(it.name(), List.of()).size() == it.parallelism());
+  }
+
+  /** The addresses of the nodes that own a task, by their places. */
+  public List<String> owning() {
+    int last = owners.values().stream().flatMap(List::stream).reduce(NOBODY, Math::max);
+    return nodes.subList(0, last + 1);
+  }
+
+  public boolean hasOwnersOf(Seats other) {
+    return owners.equals(other.owners) && owning().equals(other.owning());
+  }
+
+  /**
+   * The table once the plan's tasks have these owners. A task that moves has its last owner for its
+   * heir, since that has its runs. No other task's heir changes.
+   *
+   * @param places each task's place in {@code owning}, by its id
+   */
+  public Seats moved(Plan plan, List<String> owning, List<Integer> places) {
+    List<String> all = new ArrayList<>(owning);
+    Map<String, List<Integer>> nextOwners = new TreeMap<>();
+    Map<String, List<Integer>> nextHeirs = new TreeMap<>();
+    for (Plan.Task task : plan.tasks()) {
+      int place = places.get(task.id());
+      String heir = owning.get(place).equals(owner(task)) ? heir(task) : owner(task);
+      if (heir != null && !all.contains(heir)) {
+        all.add(heir);
+      }
+      String operator = task.operator().name();
+      nextOwners.computeIfAbsent(operator, _ -> new ArrayList<>()).add(place);
+      nextHeirs.computeIfAbsent(operator, _ -> new ArrayList<>()).add(all.indexOf(heir));
+    }
+    return new Seats(all, nextOwners, nextHeirs);
   }
 
   /** The place of the node that owns the middle of a task's range. The task may be of any plan. */

@@ -1,0 +1,319 @@
+package dev.reprise.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.Reply;
+import dev.reprise.protocol.Request;
+import dev.reprise.runtime.Report;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.FeatureLevel;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.MoveCounts;
+import dev.reprise.store.manifest.Retention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Tasks that move within an attempt, with no fault and with one at each step. */
+class TaskMovesTest {
+  /** It outlasts each fault, since the logs of a pipeline that has ended get less patience. */
+  private static final long INPUT_MILLIS = 16_000;
+
+  /** The steps of a move to a node that is new to the attempt, by the message that begins each. */
+  enum Step {
+    DEPLOY(it -> it instanceof ControlMessage.Deploy),
+    MEET(it -> it instanceof ControlMessage.Steer steer && steer.roll() != null),
+    MET(it -> it instanceof ControlMessage.Progress progress && progress.roll() > 0),
+    BARRIER(
+        it -> it instanceof ControlMessage.Steer s && s.barrier() != null && s.barrier().moves()),
+    CHECKPOINT(it -> report(it) instanceof Report.Checkpointed done && done.snapshots().isEmpty()),
+    COMMIT(_ -> false),
+    TAKE_OVER(it -> it instanceof ControlMessage.Steer steer && steer.takeOver() != null),
+    TOOK_OVER(it -> report(it) instanceof Report.TookOver),
+    STOP(it -> it instanceof ControlMessage.Stop);
+
+    final Predicate<ControlMessage> begins;
+
+    Step(Predicate<ControlMessage> begins) {
+      this.begins = begins;
+    }
+
+    private static Report report(ControlMessage message) {
+      return message instanceof ControlMessage.Reported reported ? reported.report() : null;
+    }
+  }
+
+  enum Blow {
+    KILL,
+    POWER_LOSS,
+    SHORT_PAUSE,
+    LONG_PAUSE,
+    ISOLATE,
+    RESET,
+    /** Which has the pipeline change its leader by choice, if the victim is that. */
+    DRAIN
+  }
+
+  enum Victim {
+    LEADER,
+    OLD_OWNER,
+    NEW_OWNER,
+    BYSTANDER
+  }
+
+  /** A pipeline on three of four nodes, of which one that does not lead it is to be drained. */
+  private static final class Stage {
+    final Rig rig;
+    final World world;
+    final Ledger ledger;
+    final SimulatedNode leader;
+    final SimulatedNode oldOwner;
+    final SimulatedNode newOwner;
+    final SimulatedNode bystander;
+    boolean struck;
+
+    Stage(long seed, long inputMillis) {
+      rig = new Rig(seed, 4);
+      world = rig.world;
+      rig.status(World.submission("p", 3, inputMillis, 2_000, World.OPERATORS, Retention.DEFAULT));
+      rig.time.run(rig.time.between(4_000, 6_000));
+      ledger = world.ledger("p");
+      leader = rig.leader("p");
+      List<SimulatedNode> workers = rig.except(leader).stream().filter(this::works).toList();
+      oldOwner = workers.getFirst();
+      bystander = workers.getLast();
+      newOwner = world.nodes.stream().filter(it -> !works(it)).findFirst().orElseThrow();
+    }
+
+    boolean works(SimulatedNode node) {
+      return history().nodes().contains(node.member.address());
+    }
+
+    History history() {
+      return ledger.history();
+    }
+
+    List<Reply> drain(SimulatedNode node) {
+      List<Reply> replies = new ArrayList<>();
+      world.ask(new Request.Drain(node.member.address(), false), replies::add);
+      return replies;
+    }
+
+    /** Begins the move, and runs until {@code fault} has been scheduled at a step of it. */
+    void moveUntil(Step step, boolean losesMessage, Runnable fault) {
+      Runnable strike =
+          () -> {
+            struck = true;
+            rig.time.after(rig.time.between(0, 3), fault);
+          };
+      world.intercepts =
+          sent -> {
+            if (step == Step.COMMIT && !struck && Step.CHECKPOINT.begins.test(sent.message())) {
+              world.ambush =
+                  (_, name) -> {
+                    if (name.contains("/changes/")) {
+                      strike.run();
+                    }
+                    return struck;
+                  };
+            } else if (!struck && step.begins.test(sent.message())) {
+              strike.run();
+              return losesMessage;
+            }
+            return false;
+          };
+      drain(oldOwner);
+      rig.timeUntil(() -> struck);
+    }
+
+    void strike(Blow blow, Victim victim) {
+      SimulatedNode node = List.of(leader, oldOwner, newOwner, bystander).get(victim.ordinal());
+      rig.time.note(blow, victim, node);
+      switch (blow) {
+        case KILL, POWER_LOSS -> world.kill(node, blow == Blow.POWER_LOSS);
+        case SHORT_PAUSE, LONG_PAUSE -> {
+          node.pause();
+          rig.time.after(blow == Blow.SHORT_PAUSE ? 900 : 8_000, node::resume);
+        }
+        case ISOLATE -> {
+          for (SimulatedNode other : world.nodes) {
+            world.network.cut(node.member, other.member);
+            world.network.cut(other.member, node.member);
+          }
+          rig.time.after(8_000, world.network::heal);
+        }
+        case RESET -> rig.except(node).forEach(it -> world.network.reset(node.member, it.member));
+        case DRAIN -> drain(node);
+      }
+    }
+
+    /** Runs to the end of the input, and checks that its output came exactly once. */
+    void finish() {
+      rig.timeUntil(() -> history().state() == History.State.FINISHED);
+      ledger.closed();
+    }
+
+    List<Epoch> gaps() {
+      return history().epochs().stream().filter(it -> it.status() == Epoch.Status.GAP).toList();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFaultAtAStepCostsAtMostTimeAndTheLogsOfADeadNode(Step step) {
+    long seed = 0;
+    for (Victim victim : Victim.values()) {
+      for (Blow blow : Blow.values()) {
+        var stage = new Stage(++seed + 100L * step.ordinal(), INPUT_MILLIS);
+        stage.moveUntil(step, false, () -> stage.strike(blow, victim));
+        stage.finish();
+
+        String which = "%s of %s: %s".formatted(blow, victim, stage.rig.time.story());
+        if (blow != Blow.KILL && blow != Blow.POWER_LOSS) {
+          assertThat(stage.gaps()).as(which).isEmpty();
+        }
+        if (blow == Blow.SHORT_PAUSE || (blow == Blow.DRAIN && victim != Victim.LEADER)) {
+          assertThat(stage.history().attempt()).as(which).isEqualTo(1);
+        }
+      }
+    }
+  }
+
+  /** The leader counts reports, so the loss of one of those is a failure. */
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "COMMIT")
+  void onlyALostReportCostsARestart(Step step) {
+    for (long seed = 1; seed <= 3; seed++) {
+      var stage = new Stage(seed, INPUT_MILLIS);
+      stage.moveUntil(step, true, () -> {});
+      stage.finish();
+
+      assertThat(stage.gaps()).isEmpty();
+      assertThat(stage.works(stage.oldOwner)).isFalse();
+      assertThat(stage.history().attempt())
+          .as(stage.rig.time::story)
+          .isEqualTo(step == Step.CHECKPOINT || step == Step.TOOK_OVER ? 2 : 1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KILL", "POWER_LOSS", "LONG_PAUSE"})
+  void losingANodeBeforeItsFirstTaskOrAfterItsLastCostsNoRestart(Blow blow) {
+    for (Step step : List.of(Step.DEPLOY, Step.STOP)) {
+      var stage = new Stage(1, 2 * INPUT_MILLIS);
+      Victim victim = step == Step.DEPLOY ? Victim.NEW_OWNER : Victim.OLD_OWNER;
+      stage.moveUntil(step, false, () -> stage.strike(blow, victim));
+      stage.finish();
+
+      assertThat(stage.history().attempt()).as(stage.rig.time::story).isEqualTo(1);
+      assertThat(stage.works(stage.oldOwner)).isFalse();
+    }
+  }
+
+  @Test
+  void aNodeLeavesOnlyOnceAllTheOthersKnowThatItMay() {
+    var stage = new Stage(1, INPUT_MILLIS);
+    stage.world.intercepts =
+        sent ->
+            sent.to().equals(stage.bystander.member)
+                && stage.history().moves() != null
+                && stage.rig.wall() < stage.history().moves().lastMillis() + 2_000;
+    stage.oldOwner.terminate(() -> stage.world.kill(stage.oldOwner, false));
+    stage.finish();
+
+    assertThat(stage.oldOwner.dead()).isTrue();
+    assertThat(stage.history().attempt()).as(stage.rig.time::story).isEqualTo(1);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void aDrainedNodeStaysUntilItsLogsHaveLanded() {
+    var stage = new Stage(1, 5 * INPUT_MILLIS);
+    stage.oldOwner.logsStuck = true;
+    List<Reply> drained = stage.drain(stage.oldOwner);
+    assertThat(stage.rig.timeUntil(() -> !stage.works(stage.oldOwner))).isLessThan(2_000);
+    long last = stage.history().lastEpoch();
+    stage.rig.time.run(30_000);
+
+    assertThat(drained).isEmpty();
+    assertThat(stage.history().pending()).isNotEmpty().allMatch(it -> it.number() <= last);
+    assertThat(stage.history().epoch(last + 1).orElseThrow().status())
+        .isEqualTo(Epoch.Status.LISTED);
+
+    stage.oldOwner.logsStuck = false;
+    stage.rig.timeUntil(() -> !drained.isEmpty());
+    stage.world.kill(stage.oldOwner, false);
+    stage.finish();
+    assertThat(stage.gaps()).isEmpty();
+    assertThat(stage.history().attempt()).isEqualTo(1);
+  }
+
+  @Test
+  void logsThatDieWithANodeThatHasLeftAreAGapWhileTheAttemptGoesOn() {
+    var stage = new Stage(1, Rig.ENDLESS);
+    stage.oldOwner.logsStuck = true;
+    stage.drain(stage.oldOwner);
+    stage.rig.time.run(3_000);
+    stage.world.kill(stage.oldOwner, false);
+
+    assertThat(stage.rig.timeUntil(() -> !stage.gaps().isEmpty())).isLessThan(25_000);
+    assertThat(stage.history().attempt()).isEqualTo(1);
+  }
+
+  @Test
+  void aLaterLeaderListsEachEpochWithTheNodesThatItHad() {
+    for (long seed = 1; seed <= 10; seed++) {
+      var stage = new Stage(seed, 3 * INPUT_MILLIS);
+      stage.world.restlessMillis = 1;
+      stage.world.nodes.forEach(node -> node.logsStuck = true);
+      stage.rig.time.run(10_000);
+      stage.world.restlessMillis = 0;
+      stage.drain(stage.leader);
+      stage.rig.timeUntil(() -> stage.history().attempt() > 1);
+      stage.world.nodes.forEach(node -> node.logsStuck = false);
+      stage.finish();
+
+      assertThat(stage.history().moves().count()).isGreaterThan(3);
+      assertThat(stage.gaps()).as(stage.rig.time::story).isEmpty();
+    }
+  }
+
+  @Test
+  void movesOfEveryShapeCostNoRestartAndNoGap() {
+    for (long seed = 1; seed <= 20; seed++) {
+      var stage = new Stage(seed, 2 * INPUT_MILLIS);
+      stage.world.restlessMillis = 1;
+      stage.finish();
+
+      MoveCounts moves = stage.rig.status("p").moves();
+      assertThat(moves.count()).isGreaterThan(5);
+      assertThat(moves.tasks()).isGreaterThan(moves.count());
+      assertThat(stage.history().attempt()).as(stage.rig.time::story).isEqualTo(1);
+      assertThat(stage.gaps()).isEmpty();
+    }
+  }
+
+  @Test
+  void belowItsFeatureLevelADrainRestartsTheAttempt() {
+    var world = new World(1, 0, 0);
+    world.releaseAt = _ -> new FeatureLevel.Supported(5, MoveCounts.FIRST_LEVEL - 1);
+    world.restlessMillis = 1;
+    for (int i = 0; i < 3; i++) {
+      world.addNode();
+    }
+    var rig = new Rig(world);
+    Ledger ledger = rig.start("p", 3);
+    SimulatedNode node = rig.except(rig.leader("p")).getFirst();
+
+    world.call(new Request.Drain(node.member.address(), false));
+
+    assertThat(ledger.history().nodes()).doesNotContain(node.member.address());
+    assertThat(ledger.history().attempt()).isEqualTo(2);
+    assertThat(ledger.history().moves()).isNull();
+    assertThat(ledger.rolledBack).isZero();
+  }
+}
