@@ -8,6 +8,6 @@
 
 **Fix.** The survey gives the stamps of the notes, as it does those of an exactly-once place's marks.
 
-**What is left.** A sibling that left no note is not seen, and needs `--tables rewind`. That is one which follows no folder, one that had no right to leave marks, or one that 0.6.0 ran with an output folder.
+**What was left.** A sibling that left no note was not seen, until [a later fix](no-note-was-taken-for-no-writer.md). That is one which follows no folder, one that had no right to leave marks, or one that 0.6.0 ran with an output folder.
 
 **Tests.** `GoingBackModelTest.aForkTakesBackWhatASiblingSentAtLeastOnce` failed before the fix, with and without an output folder.

@@ -82,8 +82,13 @@ public interface FamilyCall {
 
   /** The nodes that know the calls which release 0.5.0 lacks. */
   static List<Member> ableNodes(Reply.Cluster cluster) {
+    return ableNodes(cluster, LEVEL);
+  }
+
+  /** The nodes that support a feature level, whatever the cluster's is. */
+  static List<Member> ableNodes(Reply.Cluster cluster, int level) {
     return cluster.nodes().stream()
-        .filter(it -> cluster.newestLevels().getOrDefault(it.id(), cluster.level()) >= LEVEL)
+        .filter(it -> cluster.newestLevels().getOrDefault(it.id(), cluster.level()) >= level)
         .toList();
   }
 }

@@ -7,12 +7,15 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -108,8 +111,26 @@ final class ForkClaim {
   }
 
   private static String notesOf(Store store, String origin) throws IOException {
-    String family = new Manifest(store, origin).read().version().submission().family();
-    return family == null ? OF_NO_FAMILY : Layout.forks(family);
+    return notesOf(new Manifest(store, origin).read().version().submission());
+  }
+
+  private static String notesOf(Submission member) {
+    return member.family() == null ? OF_NO_FAMILY : Layout.forks(member.family());
+  }
+
+  /**
+   * Each name in the line of this pipeline's family, with the first request that had it. The notes
+   * outlast the pipelines.
+   */
+  static Map<String, String> firstRequests(Store store, Submission member) throws IOException {
+    Map<String, String> requests = new TreeMap<>();
+    for (long number = 1; ; number++) {
+      Note note = read(store, notesOf(member) + Layout.number(number));
+      if (note == null) {
+        return requests;
+      }
+      requests.putIfAbsent(note.fork, note.request);
+    }
   }
 
   private static @Nullable Note read(Store store, String name) throws IOException {

@@ -63,6 +63,13 @@ record OutputPlaces(History history, Set<String> urls) {
     return found;
   }
 
+  /** The URLs of its versions that have run, and so not the new places of a restore. */
+  static Stream<String> runBy(History history) {
+    return history.versions().stream()
+        .filter(it -> it.firstAttempt() <= history.attempt())
+        .flatMap(it -> it.submission().outputs().values().stream());
+  }
+
   private static boolean hasOutput(History history) {
     return history.epochs().stream().anyMatch(epoch -> epoch.sizes().outputBytes() > 0)
         || awaitsRewind(history);

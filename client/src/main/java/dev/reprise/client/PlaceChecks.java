@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.client.TableRewind.Search;
 import dev.reprise.connect.Connectors;
 import dev.reprise.store.Store;
 import dev.reprise.store.backup.StoreCopy;
@@ -221,7 +222,9 @@ final class PlaceChecks {
     if (!forks && waits) {
       // Its restore takes back only what a lost history wrote, and nothing is published until then.
       if (start.epoch() <= history.lastEpoch()
-          && (!tables.check(submission, plan, shared.and(_ -> change.republish())).isEmpty()
+          && (!tables
+                  .check(submission, plan, shared.and(_ -> change.republish()), Search.NOWHERE)
+                  .isEmpty()
               || tables.isNeeded())) {
         throw new IllegalArgumentException(
             "%s has an output with a key, which can't be put back while it waits for a restore. Run `reprise restore %1$s` first, or add --tables keep to go on with rows that may be wrong"
@@ -250,7 +253,8 @@ final class PlaceChecks {
             plan,
             shared
                 .and(_ -> change.republish() && mayBeAhead && (!forks || atRest))
-                .or(changedByAFork::contains));
+                .or(changedByAFork::contains),
+            forks && atRest ? Search.of(change.republish()) : Search.NOWHERE);
     if (!objections.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n  ", objections));
     }

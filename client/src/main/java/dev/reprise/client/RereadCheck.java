@@ -128,8 +128,8 @@ final class RereadCheck {
     return null;
   }
 
-  private static String needsVouching(String relative) {
-    return "%s has written there, and the store no longer says which followed files it read. Put back any that have been deleted, and add --inputs-whole"
+  static String needsVouching(String relative) {
+    return "%s may have written there, and the store no longer says which followed files it read. Put back any that have been deleted, and add --inputs-whole"
         .formatted(relative);
   }
 

@@ -185,7 +185,8 @@ final class RestoreCheck {
                           it.place()
                                   .url()
                                   .equals(history.version().submission().outputs().get(output))
-                              && (used.contains(it) ? choice.republish() : it.wasRewound()))));
+                              && (used.contains(it) ? choice.republish() : it.wasRewound())),
+              TableRewind.Search.FOR_OTHERS));
     }
     objections.addAll(aboutInputs(choice));
     refuse(objections);
@@ -237,10 +238,7 @@ final class RestoreCheck {
   private boolean isNew(PlaceSurvey survey, Collection<String> redirected) {
     return survey.foreign().isEmpty()
         && redirected.contains(survey.place().output())
-        && history.versions().stream()
-            .filter(it -> it.firstAttempt() <= history.attempt())
-            .flatMap(it -> it.submission().outputs().values().stream())
-            .noneMatch(survey::mayBe);
+        && OutputPlaces.runBy(history).noneMatch(survey::mayBe);
   }
 
   private String objection(PlaceSurvey survey) {

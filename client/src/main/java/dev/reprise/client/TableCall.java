@@ -54,6 +54,8 @@ public record TableCall(
     COMPARE,
     /** Also gives the changes that do so. Nothing may publish there meanwhile. */
     LIST_CHANGES,
+    /** Gives no values, and says as {@code others} if any may have been sent at least once. */
+    FIND_UNMARKED,
     /** Keeps a node of release 0.6.0 from committing a change that it has left open. */
     SHUT_OUT,
     /** What a command of release 0.6.0 asks, to have a place changed at once. It is refused. */
@@ -109,7 +111,10 @@ public record TableCall(
 
   /** {@code values} reads them to their end. */
   Answer make(ClusterClient client, Parallel.Action<DataInput> values) throws IOException {
-    List<Member> able = ableNodes(client);
+    List<Member> able =
+        action == Action.FIND_UNMARKED
+            ? FamilyCall.ableNodes(client.overview(), Amendment.FIRST_LEVEL)
+            : ableNodes(client);
     if (able.isEmpty()) {
       throw new IOException("that needs a node of this release");
     }

@@ -3,12 +3,14 @@ package dev.reprise.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.rewind.KeyValue;
 import dev.reprise.connect.rewind.RewindTerms;
 import dev.reprise.connect.rewind.SavedTable;
 import dev.reprise.connect.sink.RewindPart;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Location;
 import dev.reprise.store.NotPermitted;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
@@ -29,8 +31,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -62,6 +66,25 @@ final class TableRewind {
   private final List<TableCall> checked = new ArrayList<>();
   private final List<PartWriter> staged = new ArrayList<>();
 
+  /** The outputs whose places may hold rows that were sent at least once, under any key. */
+  private final Set<String> doubted = new HashSet<>();
+
+  private @Nullable UnmarkedWriters writers;
+
+  /** Which other places a command looks at, for rows that were sent at least once. */
+  enum Search {
+    /** None, since the pipeline may still write there. */
+    NOWHERE,
+    /** Those that the pipeline has written, for the rows of other forks and of lost histories. */
+    FOR_OTHERS,
+    /** Any of the family's, and for the pipeline's own uncommitted rows too. */
+    FOR_ALL;
+
+    static Search of(boolean republish) {
+      return republish ? FOR_ALL : FOR_OTHERS;
+    }
+  }
+
   /**
    * Prepares to go back.
    *
@@ -89,9 +112,10 @@ final class TableRewind {
    * Finds the places to put back, and returns what stands in the way. It changes none.
    *
    * @param writer the version that goes on from the epoch
-   * @param repeats whether an output's place may have later records
+   * @param repeats whether an output's place may have later records, as marks and epochs show
    */
-  List<String> check(Submission writer, Plan plan, Predicate<String> repeats) throws IOException {
+  List<String> check(Submission writer, Plan plan, Predicate<String> repeats, Search search)
+      throws IOException {
     List<String> objections = new ArrayList<>();
     List<String> undone = new ArrayList<>();
     boolean mayStage = client.overview().level() >= Amendment.FIRST_LEVEL;
@@ -99,8 +123,13 @@ final class TableRewind {
     for (var place : new TreeMap<>(writer.outputs()).entrySet()) {
       String output = place.getKey();
       if (choice.mode() == TableChoice.Mode.KEEP
-          || !TableCall.mayBeKeyed(plan, output, place.getValue())
-          || !(unshared || repeats.test(output))) {
+          || !TableCall.mayBeKeyed(plan, output, place.getValue())) {
+        continue;
+      }
+      boolean asked = unshared || repeats.test(output);
+      if (mayHoldUnmarked(writer, plan, output, asked ? Search.FOR_ALL : search)) {
+        doubted.add(output);
+      } else if (!asked) {
         continue;
       }
       // Any release says whether an output has a key as it lists the records of no epochs.
@@ -112,7 +141,7 @@ final class TableRewind {
           objections.add(
               "The output '%s' can be put back only at feature level %d. Once every node has this release, run `reprise level --raise %2$d`, or add --tables keep to go on with rows that may be wrong."
                   .formatted(output, Amendment.FIRST_LEVEL));
-        } else if (answer.keyed()) {
+        } else if (answer.keyed() && (asked || answer.keys() > 0)) {
           checked.add(call);
           if (answer.keys() > 0 || (repeats.test(output) && awaitsLaterRows(output))) {
             undone.add(place.getValue());
@@ -123,12 +152,51 @@ final class TableRewind {
       } catch (IOException e) {
         undone.add(place.getValue());
         objections.add(
-            "The output '%s' can't be put back as it was after epoch %d: %s. --tables-from BACKUP takes its rows from a backup that was made by then, and --tables keep goes on with rows that may be wrong."
-                .formatted(output, epoch, e.getMessage()));
+            "The output '%s' %scan't be put back as it was after epoch %d: %s. --tables-from BACKUP takes its rows from a backup that was made by then, and --tables keep goes on with rows that may be wrong."
+                .formatted(
+                    output,
+                    doubted.contains(output)
+                        ? "may hold rows that were sent at least once, which can't be told from"
+                            + " other writers'. It "
+                        : "",
+                    epoch,
+                    e.getMessage()));
       }
     }
     objections.addAll(aboutInputs(history, writer, undone));
     return objections;
+  }
+
+  /** A place that shows no sign of such rows may still hold them, so only a proof says no. */
+  private boolean mayHoldUnmarked(Submission writer, Plan plan, String output, Search search)
+      throws IOException {
+    Location place = OutputPlaces.locate(requireNonNull(writer.outputs().get(output)));
+    boolean all = search == Search.FOR_ALL;
+    boolean written =
+        OutputPlaces.runBy(history)
+            .map(OutputPlaces::locate)
+            .anyMatch(all ? place::mayBe : place::isSurely);
+    if (search == Search.NOWHERE || !(all || written)) {
+      return false;
+    }
+    if (writers == null) {
+      writers = UnmarkedWriters.of(store, history);
+    }
+    boolean byItself = writers.own().stream().anyMatch(place::mayBe);
+    if ((all && byItself) || writers.others().stream().anyMatch(place::mayBe)) {
+      return true;
+    } else if (!written
+        || (writers.unknown().isEmpty() && history.freshRestores().isEmpty() && !hasLost())) {
+      return false;
+    }
+    try {
+      var call = call(TableCall.Action.FIND_UNMARKED, writer, output, plan.rowsOf(output), history);
+      return byItself || !call.make(client).others().isEmpty();
+    } catch (InterruptedIOException | NotPermitted e) {
+      throw e;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   private TableCall call(
@@ -139,7 +207,9 @@ final class TableRewind {
       History now)
       throws IOException {
     var terms =
-        new RewindTerms(hasLost() ? 0 : now.lastEpoch(), choice.mode() == TableChoice.Mode.REWIND);
+        new RewindTerms(
+            doubted.contains(output) || hasLost() ? 0 : now.lastEpoch(),
+            choice.mode() == TableChoice.Mode.REWIND);
     return new TableCall(action, name, writer, output, rows, epoch, epoch, terms, null);
   }
 
@@ -150,6 +220,14 @@ final class TableRewind {
         undone.isEmpty()
             ? null
             : RereadCheck.loss(client, store, now, epoch, writer, undone, inputsWhole);
+    if (loss == null
+        && writers != null
+        && !writers.forgotten().isEmpty()
+        && !inputsWhole
+        && !FolderUrl.followed(writer.inputs()).isEmpty()
+        && doubted.stream().map(writer.outputs()::get).anyMatch(undone::contains)) {
+      loss = RereadCheck.needsVouching(writers.forgotten().getFirst());
+    }
     return loss == null
         ? List.of()
         : List.of(

@@ -29,8 +29,8 @@ public interface ReadableSink extends Sink {
   /**
    * Who else has a stake in a place.
    *
-   * @param outsiders changes whenever anything but Reprise writes there, and is empty if nothing
-   *     ever has
+   * @param outsiders changes whenever anything but an exactly-once output of Reprise writes there,
+   *     and is empty if nothing ever has
    * @param marks the {@link Marks} of every family
    * @param hasDependents whether deleting a row and writing it again could lose anything
    * @param hasSetAside whether it has ever left out a row that it was given

@@ -32,6 +32,8 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
       if (call.action() == TableCall.Action.SHUT_OUT) {
         requireNonNull(call.old()).shutOut(loaded.sink());
         answer = TableCall.Answer.of(true, "");
+      } else if (call.action() == TableCall.Action.FIND_UNMARKED) {
+        answer = TableCall.Answer.of(true, mayHoldUnmarked(loaded.sink()) ? "yes" : "");
       } else {
         answer =
             isKeyed(loaded.sink())
@@ -43,6 +45,19 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
     } catch (IllegalArgumentException e) {
       throw new IOException(e.getMessage());
     }
+  }
+
+  /** Not if the connector can't send at least once, or can show that nobody has. */
+  private boolean mayHoldUnmarked(Sink sink) throws IOException {
+    try {
+      sink.writer();
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    return isKeyed(sink)
+        && (!(sink instanceof ReadableSink readable)
+            || new KeyedPlace(store, call.submission(), call.output(), readable, call.rows())
+                .hasOutsiders());
   }
 
   /** A key that Java code gives a message may only choose its partition. */
@@ -82,7 +97,7 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
             place.changesTo(history, call.epoch(), url, requireNonNull(call.terms()), values);
         yield new TableCall.Answer(true, "", found.isNew() ? 0 : found.keys(), positions);
       }
-      case REWIND, SHUT_OUT ->
+      case REWIND, SHUT_OUT, FIND_UNMARKED ->
           throw new IOException(
               "that needs a command of this node's release, at feature level "
                   + Amendment.FIRST_LEVEL);

@@ -22,12 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Upserts the rows whose values are no multiples of the parameter "skips". As a connector, it keeps
  * a table as a folder of numbered commits, so a test can have it lose its last ones. It takes no
- * rows while that folder has a file "locked".
+ * rows while that folder has a file "locked", and no marks while it has one called "no-marks".
  */
 public final class Upserting implements PipelineDefinition, Connector {
   public record Row(long k, long v) {}
@@ -131,7 +132,7 @@ public final class Upserting implements PipelineDefinition, Connector {
       return new Writer() {
         @Override
         public void accept(String id, Message row) throws IOException {
-          append(lineOf(row));
+          append(lineOf(row), "unmarked\t" + UUID.randomUUID());
         }
 
         @Override
@@ -140,10 +141,10 @@ public final class Upserting implements PipelineDefinition, Connector {
     }
 
     /** A task's rows and the leader's marks may come at the same time. */
-    private void append(String line) throws IOException {
+    private void append(String... lines) throws IOException {
       while (true) {
         try {
-          commit(commits(), List.of(line));
+          commit(commits(), List.of(lines));
           return;
         } catch (FileAlreadyExistsException _) {
           // It follows the other.
@@ -156,7 +157,8 @@ public final class Upserting implements PipelineDefinition, Connector {
       for (String row : rows()) {
         into.json(null, row);
       }
-      return new Stakes("", ofEveryFamily(), false, false);
+      return new Stakes(
+          String.join("", fold(commits(), "unmarked").values()), ofEveryFamily(), false, false);
     }
 
     @Override
@@ -176,6 +178,9 @@ public final class Upserting implements PipelineDefinition, Connector {
 
     @Override
     public void write(String family, String writer, String mark) throws IOException {
+      if (Files.exists(folder.resolve("no-marks"))) {
+        throw new IOException("marks are not allowed");
+      }
       append("mark %s %s\t%s".formatted(family, writer, mark));
     }
   }

@@ -1,11 +1,13 @@
 package dev.reprise.cluster.node;
 
 import static dev.reprise.cluster.node.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.reprise.api.Message;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.Job;
 import dev.reprise.client.RestoreChoice;
@@ -14,6 +16,7 @@ import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.keyed.Upserting;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.History;
@@ -50,6 +53,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GoingBackModelTest {
   private static final int STEPS = 5;
   private static final TableChoice REWIND = new TableChoice(TableChoice.Mode.REWIND, null);
+  private static final TableChoice KEEP = new TableChoice(TableChoice.Mode.KEEP, null);
+  private static final String AT_LEAST_ONCE = "?delivery=at-least-once";
 
   /**
    * A backup, and the epoch that began just after it, before which {@code ranWith} had been run.
@@ -128,7 +133,7 @@ class GoingBackModelTest {
     client.cancel(pipeline);
     truncate(kept);
 
-    fork(change(epoch, true), new TableChoice(TableChoice.Mode.KEEP, null));
+    fork(change(epoch, true), KEEP);
     if (lacks) {
       eventually(() -> client.status(pipeline).problem() != null || isPublished());
       assertThat(client.status(pipeline).problem()).contains("had confirmed", "lost-until=1 ");
@@ -225,18 +230,158 @@ class GoingBackModelTest {
     arrive();
   }
 
+  /** The table has the notes of a sibling that was allowed to leave them, and no other sign. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aForkTakesBackWhatASiblingSentAtLeastOnce(boolean hasFolder) throws Exception {
+  @CsvSource({
+    "at-least-once, false, true, false",
+    "at-least-once, true, true, false",
+    "at-least-once, false, false, false",
+    "at-least-once, false, false, true",
+    "exactly-once, false, false, false",
+    "exactly-once, false, false, true"
+  })
+  void aForkTakesBackWhatASiblingSentAtLeastOnce(
+      String delivery, boolean hasFolder, boolean noted, boolean forgotten) throws Exception {
     random = new Random(1);
     folderToo = hasFolder;
-    submit("?delivery=at-least-once");
-    var _ = runAndCancelAFork();
-    pipeline = "p";
+    submit("?delivery=" + delivery);
+    client.cancel("p");
+    runASibling(noted);
+    if (forgotten) {
+      forget("q");
+    }
     skips = 1; // It skips every row, and so overwrites none of its sibling's.
-    fork(change(0, true), TableChoice.USUAL);
+    // Nothing shows where a forgotten sibling wrote, so this fork needs no --republish.
+    Upgrade change = change(0, !forgotten);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("p", "r", change, false, TableChoice.USUAL))
+        .withMessageContaining("--tables rewind");
+    if (forgotten) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> client.fork("p", "r", change, false, REWIND))
+          .withMessageContaining("--inputs-whole");
+    }
+    pipeline = "r";
+    client.fork("p", "r", change, forgotten, REWIND);
     settle();
     arrive();
+  }
+
+  @Test
+  void aStepBackTakesBackWhatAForkSentAtLeastOnce() throws Exception {
+    random = new Random(1);
+    submit("");
+    long epoch = client.stop("p").epoch() + 1;
+    client.resume("p");
+    List<Integer> before = List.copyOf(ranWith);
+    arrive();
+    client.stop("p");
+    runASibling(false);
+    ranWith.subList(before.size(), ranWith.size()).clear();
+    skips = 1;
+    client.upgrade("p", change(epoch, true), REWIND);
+    assertThat(table.rows()).isEqualTo(expected());
+  }
+
+  /** Tasks send such a row before its epoch commits, which it then never may. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void goingBackTakesBackARowThatNoEpochCommitted(boolean forks) throws Exception {
+    random = new Random(1);
+    submit("?delivery=at-least-once");
+    long epoch = client.stop("p").epoch() + 1;
+    sendUncommitted();
+    if (forks) {
+      client.cancel("p");
+    }
+    Parallel.Action<TableChoice> command =
+        forks
+            ? tables -> client.fork("p", "q", change(0, true), false, tables)
+            : tables -> client.upgrade("p", change(epoch, true), tables);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> command.apply(TableChoice.USUAL))
+        .withMessageContaining("--tables rewind");
+    command.apply(REWIND);
+    assertThat(table.rows()).isEqualTo(expected());
+  }
+
+  /** The backup is from before the fork, so the store has no sign of that either. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredStoreTakesBackWhatALostForkSentAtLeastOnce(boolean ended) throws Exception {
+    random = new Random(1);
+    submit("");
+    var _ = ended ? client.cancel("p") : client.stop("p");
+    save();
+    runASibling(false);
+    cluster.close();
+    Restores.putBack(saved.getLast().path, dir, false);
+    start();
+    skips = 1;
+    Parallel.Action<TableChoice> restore =
+        tables ->
+            client
+                .restorer()
+                .restore("p", new RestoreChoice(Map.of(), Map.of(), false, true, false, tables));
+    Parallel.Action<TableChoice> command =
+        ended ? tables -> client.fork("p", "r", change(0, false), true, tables) : restore;
+    if (ended) {
+      restore.apply(TableChoice.USUAL);
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> command.apply(TableChoice.USUAL))
+        .withMessageContaining("--tables rewind");
+    command.apply(REWIND);
+    assertThat(table.rows()).isEqualTo(expected());
+  }
+
+  /** The table of a fork could not be put back without a backup. */
+  @ParameterizedTest
+  @CsvSource({"at-least-once, false", "exactly-once, true"})
+  void aForkNeedsNoChoiceForASiblingThatIsKnownToHaveWrittenElsewhere(
+      String delivery, boolean forgotten) throws Exception {
+    random = new Random(1);
+    submit("?delivery=" + delivery);
+    client.cancel("p");
+    String other = "table://" + Files.createDirectory(dir.resolve("other")) + AT_LEAST_ONCE;
+    client.fork("p", "q", change(0, false, Map.of("out", other)), false, TableChoice.USUAL);
+    client.cancel("q");
+    if (forgotten) {
+      forget("q");
+    }
+    fork(change(0, false), TableChoice.USUAL);
+    settle();
+    arrive();
+    fork(change(0, false), TableChoice.USUAL);
+    settle();
+  }
+
+  /** Lets q, a fork of p, send rows at least once, which are no part of the surviving history. */
+  private void runASibling(boolean mayLeaveNotes) throws Exception {
+    int known = ranWith.size();
+    Path refusal = table.folder().resolve("no-marks");
+    if (!mayLeaveNotes) {
+      Files.createFile(refusal);
+    }
+    var outputs = withNewFolder(Map.of("out", "table://" + table.folder() + AT_LEAST_ONCE));
+    pipeline = "q";
+    client.fork("p", "q", change(0, true, outputs), false, KEEP);
+    arrive();
+    client.cancel("q");
+    Files.deleteIfExists(refusal);
+    pipeline = "p";
+    ranWith.subList(known, ranWith.size()).clear();
+  }
+
+  private void sendUncommitted() throws IOException {
+    byte[] key = "{\"k\":-1}".getBytes(UTF_8);
+    byte[] value = json(new Upserting.Row(-1, 1)).getBytes(UTF_8);
+    table.writer().accept("", new Message(key, value, List.of(), Message.NO_TIMESTAMP));
+  }
+
+  private void forget(String name) throws IOException {
+    client.purge(name, Instant.EPOCH, Instant.now());
+    client.forget(name);
   }
 
   /** The command that makes q of p returns once the table is unlocked. */
@@ -389,8 +534,7 @@ class GoingBackModelTest {
   private void replacePurgedFork() throws Exception {
     String parent = pipeline;
     Saved last = runAndCancelAFork();
-    client.purge(pipeline, Instant.EPOCH, Instant.now());
-    client.forget(pipeline);
+    forget(pipeline);
     pipeline = "fork" + names++;
     assertThatIllegalArgumentException()
         .isThrownBy(() -> client.fork(parent, pipeline, change(0, true), false, rewindFrom(last)))

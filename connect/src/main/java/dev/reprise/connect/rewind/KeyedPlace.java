@@ -86,6 +86,11 @@ public final class KeyedPlace {
     return String.join("", others);
   }
 
+  /** Whether anything but an exactly-once output has ever written there. It reads the place. */
+  public boolean hasOutsiders() throws IOException {
+    return !sink.readAll(StagedRows.schemaOf(rows), new Reading(_ -> {})).outsiders().isEmpty();
+  }
+
   private final class Reading implements ReadableSink.Holdings {
     private final KeyValue.Taker taker;
     private final Map<RowSchema, RowLines> printers = new HashMap<>();
@@ -204,7 +209,10 @@ public final class KeyedPlace {
         SavedTable.read(store, copy.later(), sides.later()::add);
         published.between(copy.epoch(), epoch, sides.later()::add);
       }
-      boolean alone = read(sides.held()::add).equals(copy == null ? "" : copy.others());
+      // A connector need not tell one at-least-once pipeline's rows from another's.
+      boolean alone =
+          read(sides.held()::add).equals(copy == null ? "" : copy.others())
+              && !OutputUrl.parse(url).atOnce();
       ReadableSink.Stakes found = requireNonNull(stakes);
       if (!published.areAt(url) && sides.held().count() > 0) {
         throw new IllegalArgumentException(

@@ -27,6 +27,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
@@ -84,6 +85,33 @@ class RewindIT {
     stock.send(71);
     stock.assertEverywhere(11, 21, 31, 51, 71);
     rig.client.cancel(stock.name);
+  }
+
+  /** A fork that follows no folder leaves no note in the topic. */
+  @ParameterizedTest
+  @ValueSource(strings = {"at-least-once", "exactly-once"})
+  void aForkTakesBackWhatASiblingSentAtLeastOnce(String name) throws Exception {
+    String out = name + "-out";
+    rig.kafka.create(name + "-in", 1);
+    rig.kafka.create(new NewTopic(out, 1, (short) 1).configs(Map.of("cleanup.policy", "compact")));
+    rig.send(name, 0, 10, 11);
+    rig.submit(name, "keyed", "", "?delivery=" + name);
+    Rig.eventually(() -> rig.client.status(name).sourceRecords() == 1);
+    rig.client.cancel(name);
+    String atLeastOnce = "out=" + rig.broker.url(out) + "?delivery=at-least-once";
+    run("fork", name, name + "-first", "--out", atLeastOnce).orThrow();
+    rig.send(name, 0, 20, 21);
+    rig.awaitOutput(name, 2);
+    rig.client.cancel(name + "-first");
+
+    String second = name + "-second";
+    assertThat(run("fork", name, second, "--set=drop=20", "--republish").err())
+        .contains("1 of its keys", "--tables rewind");
+    run("fork", name, second, "--set=drop=20", "--republish", "--tables=rewind").orThrow();
+    rig.client.cancel(second);
+    var last = rig.kafka.records(out).getLast();
+    assertThat(last.key()).asString(UTF_8).isEqualTo("k2");
+    assertThat(last.value()).isNull();
   }
 
   @Test
