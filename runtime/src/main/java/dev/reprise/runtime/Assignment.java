@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstEpoch one more than the last committed epoch; a pipeline's first is 1
  * @param restore the last committed epoch's snapshots at any parallelism, or none
- * @param tasks the ids of the tasks to run here
+ * @param tasks the ids of the tasks that begin the attempt here. A node that joins it has none
  * @param capture the operators to record in the first epoch
  * @param restoredPlan the plan that took those snapshots, if it is another
  * @param restoredAttempt the attempt that took them, or 0
@@ -92,13 +92,6 @@ public record Assignment(
 
   Caution caution() {
     return cautious ? Caution.AFTER_SWAMPING : Caution.NONE;
-  }
-
-  /** How many of an operator's tasks run here, counting at least one. */
-  int tasksOf(Plan.Operator operator) {
-    return (int)
-        Math.max(
-            1, plan.tasks(operator.name()).stream().filter(it -> tasks.contains(it.id())).count());
   }
 
   /** The same, less the snapshots and runs that only other nodes need. */

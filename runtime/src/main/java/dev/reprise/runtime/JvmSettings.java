@@ -18,10 +18,9 @@ import java.util.stream.Collectors;
 public final class JvmSettings {
   private JvmSettings() {}
 
-  static Map<String, String> of(Assignment assignment) {
+  static Map<String, String> of(Assignment assignment, int nodeToken) {
     Map<String, String> environment = withFolders(current(), assignment.submission());
-    environment.put(
-        LogHeader.CLASSES, "" + assignment.tasks().stream().min(Integer::compare).orElse(0));
+    environment.put(LogHeader.CLASSES, Integer.toString(nodeToken));
     if (assignment.stoppedMillis() != 0) {
       environment.put(LogHeader.STOPPED, Long.toString(assignment.stoppedMillis()));
     }

@@ -13,6 +13,7 @@ import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Holding;
 import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.runtime.exchange.KeyedDriver;
@@ -103,24 +104,30 @@ final class KeyedRunner extends TaskRunner {
   @SuppressWarnings("NullAway.Init") // Likewise.
   private KeyedDriver driver;
 
-  KeyedRunner(RunningTasks owner, Plan.Task self) {
-    super(owner, self);
+  KeyedRunner(
+      RunningTasks owner, Plan.Task self, long firstEpoch, CompletableFuture<Outset> outset) {
+    super(owner, self, firstEpoch, outset);
+    // A task that comes from another node is told its watermarks in place of this one.
     long watermark = TaskStart.watermark(self.operator(), owner.assignment.restore());
-    this.inbox = owner.shuffles.inbox(self, watermark, this::wake);
+    this.inbox =
+        owner.shuffles.inbox(self, owner.barriersBefore(firstEpoch), watermark, this::wake);
   }
 
   @Override
   Task open(Dataflow dataflow) {
     Plan plan = owner.assignment.plan();
-    Plan written = Objects.requireNonNullElse(owner.assignment.restoredPlan(), plan);
     var from =
-        new TaskStart(owner.worker.state.store(), written, owner.assignment.restore(), plan, self);
+        new TaskStart(owner.worker.state.store(), outset.written(), outset.snapshots(), plan, self);
+    Handover moved = outset.handover();
     List<HeldRecord> held = from.heldRecords();
     long watermark =
         held.isEmpty()
             ? inbox.watermark()
             : Math.min(inbox.watermark(), held.getFirst().watermark());
-    LogHeader start = header(watermark, Long.MIN_VALUE, List.of());
+    LogHeader start =
+        moved == null
+            ? header(watermark, Long.MIN_VALUE, List.of())
+            : header(moved.watermark(), moved.emittedWatermark(), List.of());
     TaskStart.Opened opened = from.open(dataflow, start, from.tables(), this::openState);
     task = opened.task();
     state = opened.state();
@@ -140,6 +147,10 @@ final class KeyedRunner extends TaskRunner {
         new KeyedDriver(
             dataflow, plan, self, inbox, task, clockTimerIndex, owner.assignment.level());
     driver.restore(held);
+    if (moved != null) {
+      driver.takeOver(Objects.requireNonNull(moved.keyed()), owner.barriersBefore(firstEpoch - 1));
+      enterAfter(moved.barrier());
+    }
     holding = driver.holding();
     heldSnapshots = new HeldSnapshots(() -> from.openEmpty(this::newState));
     mayHold =
@@ -192,6 +203,7 @@ final class KeyedRunner extends TaskRunner {
       movedAt = now;
     } else if (hurried
         && mayHold
+        && !isLeaving() // Its log could not go on with records that were restored.
         && (driver.hasPolledAhead() || now - movedAt > owner.worker.longestWaitForTimersNanos)) {
       if (letBarrierPass()) {
         takeInHand(0);
@@ -307,11 +319,21 @@ final class KeyedRunner extends TaskRunner {
       record(new LogEntry.Held(holding.channels().get(held.place()), held.bytes()));
     }
     recordsAfterCurrent -= recordsHandled();
-    endEpoch(barrier);
+    if (endEpoch(barrier)) {
+      enterAfter(barrier);
+    }
+    return true;
+  }
+
+  private void enterAfter(Barrier barrier) {
     timerEvents = 0;
     driver.beginEpoch(barrier.standings());
     holdUp = driver.holdUp();
-    return true;
+  }
+
+  @Override
+  Handover.OfKeyed keyedHandover() {
+    return driver.leave();
   }
 
   /** Where a barrier may pass among one key's timers, their visit must leave off in time. */

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node's share of an attempt tells the pipeline's leader. */
 public sealed interface Report {
-  /** Every task here has ended the epoch, and their runs and staged output are durable. */
+  /**
+   * Every task that was here in the epoch has ended it, and their runs and staged output are
+   * durable. Those that come here at its barrier have stopped on their old nodes.
+   */
   record Checkpointed(long epoch, List<TaskSnapshot> snapshots) implements Report {}
 
   /**
@@ -35,7 +38,10 @@ public sealed interface Report {
   /** The tasks that came here at the barrier of this epoch are open. */
   record TookOver(long epoch) implements Report {}
 
-  /** Every task here has reached the end of its input and fired its timers. */
+  /**
+   * Every task here has reached the end of its input and fired its timers. It holds until the next
+   * {@link Checkpointed} of a barrier that moves tasks.
+   */
   record Drained() implements Report {}
 
   /**

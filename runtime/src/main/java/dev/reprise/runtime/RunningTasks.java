@@ -30,18 +30,18 @@ import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one attempt on this node, and what they share. */
@@ -58,6 +58,10 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   final Staging staging;
   final EpochReports epochs;
   final NodeShuffles shuffles;
+  final TaskMoves moves;
+
+  /** Stands for this node in the attempt: its lowest task id, or more if it joined with none. */
+  final int token;
 
   /** The pipeline's classes, once a task has loaded them. */
   volatile Reference<ClassLoader> loader = new WeakReference<>(null);
@@ -75,8 +79,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   private final Map<String, Boolean> bounded = new ConcurrentHashMap<>();
 
   private final Consumer<Report> reports;
-  private final List<TaskRunner> runners = new ArrayList<>();
-  private final List<SourceRunner> sources = new ArrayList<>();
+  private final List<TaskRunner> runners = new CopyOnWriteArrayList<>();
+  private final List<SourceRunner> sources = new CopyOnWriteArrayList<>();
   private final CompressionTrials trials = new CompressionTrials();
   private final AtomicLong objects = new AtomicLong();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -84,29 +88,34 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   private volatile long injected;
   private volatile long committedBefore;
   private boolean started;
+  private boolean admitted;
 
   RunningTasks(
       Worker worker,
       Assignment assignment,
       Supplier<PipelineDefinition> code,
-      IntFunction<Peer> remote,
+      Neighbours neighbours,
       Consumer<Report> reports,
       @Nullable Map<String, Source> samples) {
     this.samples = samples;
     this.worker = worker;
     this.assignment = assignment;
     this.code = code;
+    this.token =
+        assignment.tasks().stream()
+            .min(Integer::compare)
+            .orElse(assignment.plan().tasks().size() + neighbours.seat());
+    this.moves = new TaskMoves(this, neighbours);
+    long first = assignment.firstEpoch();
     this.shuffles =
         new NodeShuffles(
             assignment.plan(),
-            assignment.tasks()::contains,
-            remote,
+            task -> moves.isHere(task, first),
+            task -> moves.nodeOf(task, first),
             assignment.level(),
             assignment.caution(),
             worker.clock);
     this.reports = reports;
-    List<Plan.Task> all = assignment.plan().tasks();
-    List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
     this.uploads =
         worker.uploads.open(
             assignment.submission().name(),
@@ -121,17 +130,50 @@ final class RunningTasks implements LocalTasks, Recording.Load {
             assignment.attempt(),
             assignment.pedigree(),
             epoch -> objectName(epoch, Layout.Kind.OUTPUT));
-    this.epochs = new EpochReports(this, here, reports);
-    for (Plan.Task task : here) {
-      TaskRunner runner =
-          task.operator().kind() == Plan.Kind.SOURCE
-              ? new SourceRunner(this, task, sources.size())
-              : new KeyedRunner(this, task);
-      if (runner instanceof SourceRunner source) {
-        sources.add(source);
-      }
-      runners.add(runner);
+    this.epochs = new EpochReports(this, reports);
+    var outset = CompletableFuture.completedFuture(Outset.of(assignment));
+    for (Plan.Task task : moves.tasksIn(first)) {
+      var _ = add(task, first, outset);
     }
+  }
+
+  /**
+   * Has a task run here from an epoch on, once its outset is known.
+   *
+   * @return what completes when it is open
+   */
+  synchronized CompletableFuture<Void> add(
+      Plan.Task task, long epoch, CompletableFuture<Outset> outset) {
+    TaskRunner runner =
+        task.operator().kind() == Plan.Kind.SOURCE
+            ? new SourceRunner(this, task, epoch, outset, sources.size())
+            : new KeyedRunner(this, task, epoch, outset);
+    if (runner instanceof SourceRunner source) {
+      sources.add(source);
+    }
+    runners.add(runner);
+    if (admitted && !closed) {
+      runner.start();
+    }
+    return runner.opened;
+  }
+
+  /** A task that has left counts as this node's until its move has committed. */
+  void forgetMovesBefore(long epoch) {
+    runners.removeIf(it -> it.leftBefore(epoch));
+    sources.removeIf(it -> it.leftBefore(epoch));
+    moves.committedBefore(epoch);
+  }
+
+  /** How many of the attempt's epochs came before this one. */
+  long barriersBefore(long epoch) {
+    return epoch - assignment.firstEpoch();
+  }
+
+  /** How many of an operator's tasks run here in an epoch, counting at least one. */
+  int tasksOf(Plan.Operator operator, long epoch) {
+    Stream<String> names = moves.tasksIn(epoch).stream().map(it -> it.operator().name());
+    return (int) Math.max(1, names.filter(operator.name()::equals).count());
   }
 
   @Override
@@ -144,6 +186,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     if (refusal != null) {
       fail(refusal);
     } else {
+      admitted = true;
       runners.forEach(TaskRunner::start);
     }
   }
@@ -156,6 +199,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
       }
       committedBefore = Math.max(committedBefore, epoch);
       sources.forEach(source -> source.committedBefore(epoch));
+      forgetMovesBefore(epoch);
     }
   }
 
@@ -175,30 +219,34 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   @Override
   public void inject(Barrier barrier) {
+    forgetMovesBefore(barrier.epoch());
+    moves.learn(barrier);
     injected = barrier.epoch();
     uploads.committed(); // In a backlog, a barrier is the only news of the commit before it.
     uploads.barrier();
     sources.forEach(source -> source.inject(barrier));
+    epochs.injected(barrier.epoch());
   }
 
   @Override
   public void takeOver(long epoch, List<TaskSnapshot> snapshots) {
-    throw new UnsupportedOperationException("no task can move yet");
+    moves.takeOver(epoch, snapshots);
   }
 
   @Override
   public Peer peer() {
-    return shuffles;
+    return moves;
   }
 
   @Override
   public List<OperatorGauge> gauges() {
-    return OperatorGauge.byOperator(runners.stream().map(TaskRunner::gauge));
+    return OperatorGauge.byOperator(
+        runners.stream().filter(TaskRunner::hasOutset).map(TaskRunner::gauge));
   }
 
   @Override
   public List<TaskWork> work() {
-    return runners.stream().map(TaskRunner::work).toList();
+    return runners.stream().filter(TaskRunner::isPresent).map(TaskRunner::work).toList();
   }
 
   /** Call it on a task's thread, which has the pipeline's class loader. */
@@ -247,9 +295,9 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     return samples != null;
   }
 
-  /** A name that no other object has: the lowest task id stands for this node. */
+  /** A name that no other object has. */
   String objectName(long epoch, Layout.Kind kind) {
-    String unique = runners.getFirst().self.id() + "-" + objects.getAndIncrement();
+    String unique = token + "-" + objects.getAndIncrement();
     String name = Layout.data(pipeline(), assignment.attempt(), epoch, kind, unique);
     return kind == Layout.Kind.STATE ? RunNames.unique(name) : name;
   }
@@ -292,7 +340,11 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   /** Ends the attempt for a reason that concerns all its tasks, in the name of the first. */
   void fail(String why) {
-    Plan.Task first = runners.getFirst().self;
+    Plan.Task first =
+        runners.stream()
+            .map(it -> it.self)
+            .findFirst()
+            .orElse(assignment.plan().tasks().getFirst());
     report(
         new Report.Failed(
             assignment.firstEpoch(), first.operator().name(), first.index(), why, null, null));
@@ -307,7 +359,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
         || samples != null
         || assignment.level() < Credit.PACED_LEVEL
         || worker.output.isAwaited()
-        || assignment.caution().isUtmost(injected - assignment.firstEpoch())) {
+        || assignment.caution().isUtmost(barriersBefore(injected))) {
       return;
     }
     // A task also waits for the lookups of those that it feeds.

@@ -20,6 +20,7 @@ import dev.reprise.engine.task.Task;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Credit;
+import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Outlet;
 import dev.reprise.store.manifest.Plan;
@@ -82,11 +83,18 @@ final class Shipper {
     if (!describe(outbox.routes()).equals(describe(plan.routes(runner.self)))) {
       throw new IllegalStateException("define built another dataflow than when it was submitted");
     }
-    output =
-        new TaskOutput(runner.owner.staging, runner.self, runner.owner.assignment.firstEpoch());
+    output = new TaskOutput(runner.owner.staging, runner.self, runner.firstEpoch);
     Plan.Operator operator = runner.self.operator();
-    int room = Credit.room(operator.parallelism(), runner.owner.assignment.tasksOf(operator));
-    outlets = runner.owner.shuffles.outlets(runner.self, runner::wake);
+    int room =
+        Credit.room(operator.parallelism(), runner.owner.tasksOf(operator, runner.firstEpoch));
+    outlets =
+        runner.owner.shuffles.outlets(
+            runner.self, runner.owner.barriersBefore(runner.firstEpoch), runner::wake);
+    Handover moved = runner.outset.handover();
+    for (int i = 0; moved != null && i < outlets.size(); i++) {
+      outlets.get(i).takeOver(moved.outlets().get(i));
+      sayAtLeast(moved.outlets().get(i).watermark());
+    }
     Iterator<Outlet> nextOutlet = outlets.iterator();
     for (Plan.Route route : plan.routes(runner.self)) {
       Plan.Task consumer = route.consumer();
@@ -232,11 +240,11 @@ final class Shipper {
     }
   }
 
-  private void say(@Nullable Barrier barrier) {
+  private void say(long idleness, @Nullable Barrier barrier) {
     long watermark = watermark();
     long last = watermark == Long.MAX_VALUE ? runner.lastWatermark() : watermark;
     for (Outlet outlet : outlets) {
-      outlet.say(watermark, last, idleness(), barrier);
+      outlet.say(watermark, last, idleness, barrier);
     }
   }
 
@@ -300,7 +308,7 @@ final class Shipper {
   private void flush(long now, boolean quietChannelsToo) {
     sendWaiting(_ -> true, false);
     if (quietChannelsToo) {
-      say(null);
+      say(idleness(), null);
     }
     for (Sink sink : sinks) {
       if (isUrgent(sink)) {
@@ -348,11 +356,15 @@ final class Shipper {
     return 0;
   }
 
-  /** Sends the barrier on every channel, and returns the epoch's output once it is durable. */
-  CompletableFuture<List<StagedPart>> endEpoch(Barrier barrier) {
+  /**
+   * Sends the barrier on every channel, and returns the epoch's output once it is durable.
+   *
+   * @param holdsTime whether consumers must wait for its watermark, though it may be idle
+   */
+  CompletableFuture<List<StagedPart>> endEpoch(Barrier barrier, boolean holdsTime) {
     outbox.rethrowRefusal();
     sendWaiting(_ -> true, true);
-    say(barrier);
+    say(holdsTime ? Idleness.AWAKE : idleness(), barrier);
     for (Sink sink : sinks) {
       stage(sink);
       if (sink.sender != null) {
@@ -365,6 +377,11 @@ final class Shipper {
       }
     }
     return output.endEpoch();
+  }
+
+  /** Closes its outlets after the barrier at which the task leaves the node. */
+  List<Outlet.Said> leave() {
+    return outlets.stream().map(Outlet::leave).toList();
   }
 
   long longestLingerNanos() {

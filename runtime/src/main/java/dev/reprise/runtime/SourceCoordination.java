@@ -155,6 +155,15 @@ final class SourceCoordination {
     }
   }
 
+  int barriersWanted() {
+    return barriersWanted;
+  }
+
+  /** Goes on from the task's last node, where it wanted so many more barriers. */
+  void takeOver(int wanted) {
+    barriersWanted = Math.max(barriersWanted, wanted);
+  }
+
   boolean wantsBarrier() {
     return barriersWanted > 0 || awaitsTimers;
   }

@@ -27,6 +27,7 @@ import dev.reprise.engine.task.WatermarkUse;
 import dev.reprise.formats.SchemaRegistry;
 import dev.reprise.host.Background;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.store.manifest.CoordinatorState;
 import dev.reprise.store.manifest.Encoding;
@@ -117,7 +118,11 @@ final class SourceRunner extends TaskRunner {
   /** Whether the last step ended a round of the partitions. */
   private boolean readAll;
 
-  private final IdleWatermark idleWatermark;
+  @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
+  private IdleWatermark idleWatermark;
+
+  /** Null until the task is about to leave for another node. */
+  private SourceIntake.@Nullable Unsaved unsaved;
 
   private volatile boolean hasPartitions;
   private volatile boolean ended;
@@ -142,10 +147,14 @@ final class SourceRunner extends TaskRunner {
   private long inherited = Long.MIN_VALUE;
 
   /** {@code rank} is how many of the attempt's sources on this node come before it. */
-  SourceRunner(RunningTasks owner, Plan.Task self, int rank) {
-    super(owner, self);
+  SourceRunner(
+      RunningTasks owner,
+      Plan.Task self,
+      long firstEpoch,
+      CompletableFuture<Outset> outset,
+      int rank) {
+    super(owner, self, firstEpoch, outset);
     this.rank = rank;
-    this.idleWatermark = new IdleWatermark(self.index(), restored());
     this.url =
         Objects.requireNonNull(owner.assignment.submission().inputs().get(self.operator().name()));
     this.input = InputUrl.parse(url);
@@ -155,7 +164,7 @@ final class SourceRunner extends TaskRunner {
             Connectors.isFolder(url) ? FolderUrl.parse(url).folder() : "",
             owner.uploads,
             () -> objectName(Layout.Kind.SEEN));
-    int here = owner.assignment.tasksOf(self.operator());
+    int here = owner.tasksOf(self.operator(), firstEpoch);
     this.lead = new SourceLeadLimit(here);
     this.schedule = new PollSchedule(System.nanoTime(), here / Carriers.CORES);
     this.hasPartitions = self.index() < self.operator().partitions().size();
@@ -163,9 +172,16 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   Task open(Dataflow dataflow) throws IOException {
+    Handover handover = outset.handover();
+    Handover.OfSource moved = handover == null ? null : handover.source();
+    boolean carriesOn = moved != null || owner.assignment.carriesOn();
+    idleWatermark =
+        moved == null
+            ? new IdleWatermark(self.index(), restored())
+            : new IdleWatermark(moved.onceIdle());
     source = owner.source(self.operator().name(), url, self.operator().encoding());
     bounded = source.bounded();
-    if (owner.assignment.carriesOn()) {
+    if (carriesOn) {
       source.carryOn();
     }
     if (bounded && source instanceof FolderSource folder) {
@@ -175,8 +191,10 @@ final class SourceRunner extends TaskRunner {
     }
     if (!bounded && source instanceof FolderSource folder) {
       Assignment from = owner.assignment;
-      seenFiles.recall(
-          owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
+      if (moved == null) { // A move undoes nothing.
+        seenFiles.recall(
+            owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
+      }
       folder.followWith(
           new FolderSource.Following(
               seenFiles,
@@ -186,7 +204,7 @@ final class SourceRunner extends TaskRunner {
               owner.listings.computeIfAbsent(self.operator().name(), _ -> new SharedListing()),
               () -> barrierCameAt,
               from.level()));
-      if (from.carriesOn()) {
+      if (carriesOn) {
         folder.forgetLost();
       }
     }
@@ -195,12 +213,12 @@ final class SourceRunner extends TaskRunner {
     if (InputOrder.awaitedAmong(inputs).contains(name)) {
       InputOrder.checkAwaited(name, source);
     }
-    openEpoch = owner.assignment.firstEpoch();
+    openEpoch = firstEpoch;
     coordination =
         new SourceCoordination(
             name, input.order(), inputs, owner.tableWaits(dataflow), source, self.index() == 0);
     Plan plan = owner.assignment.plan();
-    coordination.start(InputProgress.of(plan, inputs, owner.assignment.restore()));
+    coordination.start(InputProgress.of(plan, inputs, outset.snapshots()));
     if (bounded && self.operator().partitions().isEmpty()) {
       coordination.partitionEnded(true);
     }
@@ -210,14 +228,21 @@ final class SourceRunner extends TaskRunner {
             && dataflow.stages().stream()
                 .noneMatch(it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null)
             && othersAreBounded();
-    intake = new SourceIntake(source, self, restored(), input.idle(), causes());
+    SourceIntake.Unsaved partitions = moved == null ? null : moved.partitions();
+    intake = new SourceIntake(source, self, restored(), partitions, input.idle(), causes());
     if (!intake.restoredCursors().isEmpty()) {
       source.committed(intake.restoredCursors());
     }
     shareRate();
-    long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    long fresh = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    long watermark = handover != null ? handover.watermark() : fresh;
     LogHeader start = header(watermark, watermark, intake.start());
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
+    if (moved != null) {
+      task.hadReached(moved.lastWatermark());
+      coordination.takeOver(moved.barriersWanted());
+      caughtUpAt = System.nanoTime();
+    }
     task.askBeforeRefusing(this::committedWatermark);
     boolean read = WatermarkUse.possibleIn(dataflow.definedBy());
     List<String> timely =
@@ -246,7 +271,7 @@ final class SourceRunner extends TaskRunner {
             .min()
             .orElse(IdleWatermark.highestIn(restored()));
     long atStart =
-        owner.assignment.restore().stream()
+        outset.snapshots().stream()
             .filter(it -> consumers.contains(it.operator()))
             .mapToLong(it -> EndOfInput.last(it.watermark()))
             .reduce(own, Math::max);
@@ -324,6 +349,9 @@ final class SourceRunner extends TaskRunner {
   }
 
   void inject(Barrier barrier) {
+    if (barrier.epoch() < firstEpoch) {
+      return; // It is the one at which the task comes here.
+    }
     barrierCameAt = System.nanoTime();
     barriers.add(barrier);
     wake();
@@ -367,7 +395,8 @@ final class SourceRunner extends TaskRunner {
       closed.put(barrier.epoch(), intake.cursors());
       seenFiles.endEpoch();
       coordination.atBarrier(barrier.inputs());
-      endEpoch(barrier.withoutInputs());
+      unsaved = isLeaving() ? intake.leave() : null;
+      var _ = endEpoch(barrier.withoutInputs());
       openEpoch = barrier.epoch() + 1;
       return 0;
     }
@@ -435,6 +464,15 @@ final class SourceRunner extends TaskRunner {
     return readAll ? schedule.end(now) : wait;
   }
 
+  @Override
+  Handover.OfSource sourceHandover() {
+    return new Handover.OfSource(
+        Objects.requireNonNull(unsaved),
+        task.lastWatermark(),
+        idleWatermark.remembered(),
+        coordination.barriersWanted());
+  }
+
   private void inheritWatermark() {
     if (coordination.inheritedWatermark() > inherited) {
       inherited = coordination.inheritedWatermark();
@@ -493,8 +531,7 @@ final class SourceRunner extends TaskRunner {
                 && intake.holdsOver(partition, ReadSizes.SMALL_RECORDS, ReadSizes.SMALL_BYTES)))) {
       sizes.beginTiming();
     }
-    int cautious =
-        owner.assignment.caution().mostRecords(openEpoch - owner.assignment.firstEpoch());
+    int cautious = owner.assignment.caution().mostRecords(owner.barriersBefore(openEpoch));
     int most = Math.min(limit, Math.min(sizes.limit(taskEffects.firstRecords()), cautious));
     SourceIntake.Read read =
         intake.read(partition, most, owner.worker.clock.nanos(), task::passedOverAll);
@@ -522,7 +559,10 @@ final class SourceRunner extends TaskRunner {
 
   /** Whether it has been a while since the task ran out of input. */
   boolean behind() {
-    return hasPartitions && !ended && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
+    return isPresent()
+        && hasPartitions
+        && !ended
+        && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
   }
 
   /** As {@link TaskWork#backlog}. Any thread may ask. */

@@ -11,7 +11,6 @@ import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.state.KeyedState;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ final class TaskEffects {
 
   TaskEffects(TaskRunner runner) {
     this.runner = runner;
-    this.outside = new LiveOutside(() -> runner.task().outbox().events(), this::await);
+    this.outside = new LiveOutside(() -> runner.task().outbox().events(), runner::await);
   }
 
   /** Has lookups overlap, if the pipeline declares any. {@code tasks} copies the real task. */
@@ -69,13 +68,6 @@ final class TaskEffects {
   long answers() {
     LookupScout known = scout;
     return known == null ? 0 : known.waitsEnded();
-  }
-
-  private void await(CompletableFuture<?> call) {
-    var _ = call.whenComplete((_, _) -> runner.wake());
-    while (!call.isDone()) {
-      runner.park(Long.MAX_VALUE);
-    }
   }
 
   private @Nullable LookupScout scout(long tried) {

@@ -20,6 +20,7 @@ final class TaskMeter {
   private Activity activity = Activity.IDLE;
   private long since;
   private long events;
+  private long eventsElsewhere;
   private long remakes;
   private long watermark = Long.MIN_VALUE;
   private boolean idle;
@@ -37,6 +38,12 @@ final class TaskMeter {
     nanos[activity.ordinal()] += now - since;
     activity = next;
     since = now;
+  }
+
+  /** Has gauges go on from where they stood on the task's last node. */
+  synchronized void takeOver(long earlierEvents, long emittedWatermark) {
+    eventsElsewhere = earlierEvents;
+    watermark = emittedWatermark;
   }
 
   /** Notes that a piece of work has ended. */
@@ -64,8 +71,13 @@ final class TaskMeter {
     }
   }
 
+  /** Those on this node. */
   synchronized long events() {
     return events;
+  }
+
+  synchronized long eventsElsewhere() {
+    return eventsElsewhere;
   }
 
   synchronized OperatorGauge read(
@@ -81,7 +93,7 @@ final class TaskMeter {
     return new OperatorGauge(
         operator,
         1,
-        events,
+        eventsElsewhere + events,
         (events - older.events) * 1e9 / window,
         busy,
         (totals.backPressured - older.backPressured) / window,

@@ -23,6 +23,7 @@ import dev.reprise.engine.task.Task;
 import dev.reprise.host.Interrupts;
 import dev.reprise.host.Thrown;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Holding;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
@@ -74,6 +75,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   final RunningTasks owner;
   final Plan.Task self;
+
+  /** Its first on this node. */
+  final long firstEpoch;
+
+  final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private final CompletableFuture<Outset> awaitedOutset;
   final TaskEffects taskEffects = new TaskEffects(this);
   private final Thread thread;
   private final TaskMeter meter = new TaskMeter(System.nanoTime());
@@ -101,7 +108,15 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   /** Background work reads it, to name its objects. */
   private volatile long epoch;
 
-  private Set<String> captured;
+  @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
+  Outset outset;
+
+  /** What a task that has passed its last barrier here is to hand over, and its last snapshot. */
+  private record Departure(Handover handover, CompletableFuture<?> snapshot) {}
+
+  private volatile @Nullable Departure departure;
+
+  private Set<String> captured = Set.of();
   private @Nullable LogWriter log;
   private @Nullable LogMarker marker;
   private long eventsBefore;
@@ -115,29 +130,35 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   /** Whether the last barrier keeps the task out of its new epoch until the old one commits. */
   private boolean held;
 
-  private final long restoredLastWatermark;
-  private final long droppedBefore;
-  private final @Nullable ShortRows shortBefore;
+  private long restoredLastWatermark;
+  private long droppedBefore;
+  private @Nullable ShortRows shortBefore;
 
   /** Stopping a task breaks its snapshot, which must not hide why it stopped. */
   private final AtomicBoolean reported = new AtomicBoolean();
 
-  TaskRunner(RunningTasks owner, Plan.Task self) {
+  TaskRunner(
+      RunningTasks owner, Plan.Task self, long firstEpoch, CompletableFuture<Outset> outset) {
     this.owner = owner;
     this.self = self;
-    this.epoch = owner.assignment.firstEpoch();
-    this.captured = owner.assignment.capture();
-    this.restoredLastWatermark = IdleWatermark.highestIn(restored());
-    this.droppedBefore =
-        self.index() == 0 ? restored().stream().mapToLong(TaskSnapshot::droppedTimers).sum() : 0;
-    this.shortBefore = self.index() == 0 ? ShortRows.in(restored()) : null;
+    this.firstEpoch = firstEpoch;
+    this.epoch = firstEpoch;
+    this.awaitedOutset = outset.thenApply(this::meterFrom);
     this.thread =
         Carriers.virtual(carriedNanos)
             .name(owner.assignment.submission().name() + "/" + self)
             .unstarted(this::run);
   }
 
-  /** Builds the task from the last committed snapshot. */
+  private Outset meterFrom(Outset from) {
+    Handover moved = from.handover();
+    if (moved != null) {
+      meter.takeOver(moved.events(), moved.emittedWatermark());
+    }
+    return from;
+  }
+
+  /** Builds the task from its {@link #outset}. */
   abstract Task open(Dataflow dataflow) throws IOException;
 
   /**
@@ -222,19 +243,65 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   abstract CompletableFuture<List<Run>> snapshotState(long endedEpoch);
 
+  /** What only a keyed task hands over, at the barrier at which it leaves. */
+  Handover.@Nullable OfKeyed keyedHandover() {
+    return null;
+  }
+
+  /** What only a source hands over, at the barrier at which it leaves. */
+  Handover.@Nullable OfSource sourceHandover() {
+    return null;
+  }
+
+  /** Whether it moves to another node at the open epoch's barrier, as far as is known yet. */
+  final boolean isLeaving() {
+    return !owner.moves.isHere(self.id(), epoch + 1);
+  }
+
+  /** Whether it is neither waiting to take over from another node, nor has left for one. */
+  final boolean isPresent() {
+    return departure == null && (opened.isDone() || owner.barriersBefore(firstEpoch) == 0);
+  }
+
+  /** Whether the last commit, or the attempt's start, has it here. */
+  final boolean hasOutset() {
+    return awaitedOutset.isDone();
+  }
+
   /** Frees whatever {@link #open} got as far as taking. */
   abstract void release();
 
   private void run() {
     Interrupts.strayUntil(owner::closed);
     try {
+      Handover handover = runHere();
+      if (handover != null) {
+        meter.begin(TaskMeter.Activity.IDLE, System.nanoTime());
+        owner.moves.send(self, handover);
+      }
+    } catch (Throwable e) {
+      failed(epoch, e);
+    }
+  }
+
+  /** Returns what to hand over, if the task ended by moving. */
+  private @Nullable Handover runHere() {
+    try {
       Dataflow dataflow = define();
       IgnoredFields.refuseUnlessAllowed(
           dataflow.stage(self.operator().name()), owner.assignment.submission().parameters());
+      await(awaitedOutset);
+      restore(awaitedOutset.join());
       task = open(dataflow);
       shipper = new Shipper(this, task, dataflow);
       beginEpoch();
+      opened.complete(null);
       loop();
+      Departure leaving = departure;
+      if (leaving != null) {
+        await(leaving.snapshot); // Closing its state would break that.
+        return leaving.handover;
+      }
     } catch (EventFailed e) {
       crashed(e);
     } catch (Throwable e) {
@@ -251,6 +318,28 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         release();
       }
     }
+    return null;
+  }
+
+  /** Sleeps until something is done, or the attempt ends. */
+  final void await(CompletableFuture<?> result) {
+    var _ = result.whenComplete((_, _) -> wake());
+    while (!result.isDone()) {
+      park(Long.MAX_VALUE);
+    }
+  }
+
+  private void restore(Outset from) {
+    outset = from;
+    captured = from.capture();
+    restoredLastWatermark = IdleWatermark.highestIn(restored());
+    // The first task takes on the counts of all earlier attempts, and one that moves keeps its own.
+    List<TaskSnapshot> counted =
+        restored().stream()
+            .filter(it -> from.handover() == null ? self.index() == 0 : it.index() == self.index())
+            .toList();
+    droppedBefore = counted.stream().mapToLong(TaskSnapshot::droppedTimers).sum();
+    shortBefore = ShortRows.in(counted);
   }
 
   final Dataflow define() {
@@ -281,10 +370,14 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       long sleep = step(now);
       now = System.nanoTime();
       meter.stepped(events, task.outbox().remakes(), task.emittedWatermark(), idle(), now);
+      if (departure != null) {
+        busySince = IDLE;
+        return;
+      }
       if (!drained && task.emittedWatermark() == Long.MAX_VALUE) {
         drained = true;
         shipper.flush(now);
-        owner.epochs.drained();
+        owner.epochs.drained(self);
       }
       if (sleep > 0) {
         // Waiting for credit uses up wake-ups, so work is looked for again after any sending.
@@ -416,8 +509,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     }
   }
 
-  /** Passes the barrier on, starts the snapshot's upload, and enters the next epoch. */
-  final void endEpoch(Barrier barrier) {
+  /**
+   * Passes the barrier on, starts the snapshot's upload, and enters the next epoch.
+   *
+   * @return false if the task leaves this node instead, and so must do nothing more
+   */
+  final boolean endEpoch(Barrier barrier) {
     long ended = epoch;
     if (barrier.epoch() != ended) {
       throw new IllegalStateException("barrier " + barrier.epoch() + " came in epoch " + ended);
@@ -426,7 +523,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       marker.endSegment();
       marker = null;
     }
-    var staged = shipper.endEpoch(barrier);
+    boolean leaves = isLeaving();
+    // While no task of an operator is open, none can say that its input has woken.
+    boolean holdsTime =
+        leaves && task instanceof KeyedTask && owner.moves.allMoveAfter(ended, self.operator());
+    var staged = shipper.endEpoch(barrier, holdsTime);
     if (log != null) {
       log.append(task.outbox().trailer());
       log.finish();
@@ -449,7 +550,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     Long idleUpTo = inputIdle() ? owedAfter() : null;
     String name = self.operator().name();
     CompletableFuture<Optional<LedgerSnapshot>> ledger = snapshotLedger(ended);
-    var _ =
+    CompletableFuture<Void> durable =
         snapshotState(ended)
             .thenCombine(ledger, (runs, _) -> runs)
             .thenCombine(
@@ -478,10 +579,24 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     owner.epochs.passed(ended);
+    if (leaves) {
+      var handover =
+          new Handover(
+              barrier,
+              task.recordedWatermark(),
+              task.emittedWatermark(),
+              meter.eventsElsewhere() + events,
+              shipper.leave(),
+              keyedHandover(),
+              sourceHandover());
+      departure = new Departure(handover, durable);
+      return false;
+    }
     epoch = ended + 1;
     captured = barrier.captureNext();
     held = barrier.holds();
     beginEpoch();
+    return true;
   }
 
   /** The watermark of its input after all that it has been sent. */
@@ -500,7 +615,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   final LogHeader header(long watermark, long emittedWatermark, List<Position> positions) {
     Assignment assignment = owner.assignment;
-    Map<String, String> environment = JvmSettings.of(assignment);
+    Map<String, String> environment = JvmSettings.of(assignment, owner.token);
+    if (outset.handover() != null) {
+      environment.put(LogHeader.MOVED_IN, Long.toString(firstEpoch));
+    }
     if (!holding().channels().isEmpty()) {
       environment.put(LogHeader.CARRIED, LogHeader.carriedOn(holding().channels()));
     }
@@ -541,7 +659,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** The last committed snapshots of this task's operator. */
   final List<TaskSnapshot> restored() {
-    return owner.assignment.restore().stream()
+    return outset.snapshots().stream()
         .filter(snapshot -> snapshot.operator().equals(self.operator().name()))
         .toList();
   }
@@ -699,6 +817,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   final long threadId() {
     return thread.threadId();
+  }
+
+  /** Whether it has left for another node, at the barrier of an earlier epoch than this. */
+  final boolean leftBefore(long later) {
+    return departure != null && epoch < later;
   }
 
   final void start() {

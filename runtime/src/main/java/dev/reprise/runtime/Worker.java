@@ -8,7 +8,6 @@ import dev.reprise.connect.sink.NodeOutputs;
 import dev.reprise.connect.sink.OutputMemory;
 import dev.reprise.host.Threads;
 import dev.reprise.runtime.exchange.DriverClock;
-import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.state.StateEngine;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
@@ -16,13 +15,13 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.upload.UploadQueue;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,15 +74,16 @@ public final class Worker implements AutoCloseable {
   /**
    * Gets ready to take batches. It runs none of the pipeline's code and does not block.
    *
-   * @param peerOfTask is asked only about tasks on other nodes
+   * @param neighbours null if all the tasks are here, and will stay
    * @param reports is called from any thread, and must not block
    */
   public LocalTasks deploy(
       Assignment assignment,
       Supplier<PipelineDefinition> code,
-      IntFunction<Peer> peerOfTask,
+      @Nullable Neighbours neighbours,
       Consumer<Report> reports) {
-    var tasks = new RunningTasks(this, assignment, code, peerOfTask, reports, null);
+    Neighbours others = neighbours == null ? alone(assignment) : neighbours;
+    var tasks = new RunningTasks(this, assignment, code, others, reports, null);
     running.add(tasks);
     return tasks;
   }
@@ -94,13 +94,18 @@ public final class Worker implements AutoCloseable {
       Supplier<PipelineDefinition> code,
       Map<String, Source> samples,
       Consumer<Report> reports) {
-    IntFunction<Peer> nobody =
-        task -> {
-          throw new IllegalArgumentException("task " + task + " is not in the rehearsal");
-        };
-    var tasks = new RunningTasks(this, assignment, code, nobody, reports, samples);
+    var tasks = new RunningTasks(this, assignment, code, alone(assignment), reports, samples);
     running.add(tasks);
     return tasks;
+  }
+
+  private static Neighbours alone(Assignment assignment) {
+    return Neighbours.of(
+        0,
+        Collections.nCopies(assignment.plan().tasks().size(), 0),
+        seat -> {
+          throw new IllegalArgumentException("there is no node in seat " + seat);
+        });
   }
 
   /** Whether other work could take so many cores without delaying any task. */

@@ -10,6 +10,7 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Position;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -53,10 +54,13 @@ public record LogHeader(
   public static final String INPUT_FOLDERS = "input-folders";
 
   /**
-   * In the environment, the lowest id among the tasks that shared this one's node, and so its
-   * classes. A log up to release 0.4.0 lacks it.
+   * In the environment, a number for the task's node, and so for its classes, that no other node
+   * had in the attempt. A log up to release 0.4.0 lacks it.
    */
   public static final String CLASSES = "classes";
+
+  /** In the environment of a task that has moved, the first epoch that it had on its node. */
+  public static final String MOVED_IN = "moved-in";
 
   /** In the environment of a trial, the version of the rules that production ran by. */
   public static final String RECORDED_RULES = "recorded-rules";
@@ -88,6 +92,15 @@ public record LogHeader(
   /** How far the clock by which a script's state expires is behind the recorded one. */
   public long stoppedMillis() {
     return Long.parseLong(environment.getOrDefault(STOPPED, "0"));
+  }
+
+  /**
+   * Whether an earlier log of this task is of the same objects, and so of the same functions. A
+   * restart or a move makes them anew.
+   */
+  public boolean carriesOnFrom(LogHeader earlier) {
+    return attempt == earlier.attempt
+        && Objects.equals(environment.get(MOVED_IN), earlier.environment.get(MOVED_IN));
   }
 
   /** Whether an output of text goes to a folder, where a record can't have a line feed. */

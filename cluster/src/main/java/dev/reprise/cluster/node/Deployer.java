@@ -14,7 +14,6 @@ import dev.reprise.runtime.Report;
 import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.Worker;
 import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
@@ -69,13 +68,15 @@ final class Deployer {
    */
   Connected deploy(
       Assignment assignment,
-      List<Member> nodeOfTask,
+      Map<Integer, Member> nodes,
+      List<Integer> places,
       Consumer<Report> reports,
       Consumer<String> onLoss)
       throws IOException, InterruptedException {
-    Connected deployed = prepare(assignment, nodeOfTask, reports, onLoss);
+    var connections = new SeatConnections(transport, assignment, nodes, places, onLoss);
+    Connected deployed = prepare(assignment, connections, reports);
     try {
-      deployed.exchange.connect();
+      connections.connect();
     } catch (InterruptedException e) {
       deployed.close();
       throw e;
@@ -84,30 +85,17 @@ final class Deployer {
   }
 
   private Connected prepare(
-      Assignment assignment,
-      List<Member> nodeOfTask,
-      Consumer<Report> reports,
-      Consumer<String> onLoss)
+      Assignment assignment, SeatConnections connections, Consumer<Report> reports)
       throws IOException {
     LoanedCode loaded = load(assignment.submission());
-    Exchange exchange = null;
+    Exchange exchange = connections.exchange;
     try {
-      String attempt = assignment.submission().name() + "/" + assignment.attempt();
-      exchange = transport.exchange(attempt, onLoss);
-      Peer[] peers = new Peer[nodeOfTask.size()];
-      for (int task = 0; task < peers.length; task++) {
-        if (!assignment.tasks().contains(task)) {
-          peers[task] = exchange.peer(nodeOfTask.get(task));
-        }
-      }
-      LocalTasks tasks = worker.deploy(assignment, loaded.code, task -> peers[task], reports);
+      LocalTasks tasks = worker.deploy(assignment, loaded.code, connections, reports);
       exchange.receiveInto(tasks.peer());
       exchange.takeTimeWhile(tasks::behind);
-      return new Connected(assignment, tasks, exchange, loaded);
+      return new Connected(assignment, tasks, connections, loaded);
     } catch (RuntimeException e) {
-      if (exchange != null) {
-        exchange.close();
-      }
+      exchange.close();
       code.discard(loaded);
       throw e;
     }
@@ -139,17 +127,17 @@ final class Deployer {
   final class Connected implements NodeShare {
     private final Assignment assignment;
     private final LocalTasks tasks;
-    private final Exchange exchange;
+    private final SeatConnections connections;
     private final LoanedCode loaded;
     private long firstUncommitted;
     private boolean closed;
 
     private Connected(
-        Assignment assignment, LocalTasks tasks, Exchange exchange, LoanedCode loaded) {
+        Assignment assignment, LocalTasks tasks, SeatConnections connections, LoanedCode loaded) {
       this.assignment = assignment;
       this.firstUncommitted = assignment.firstEpoch();
       this.tasks = tasks;
-      this.exchange = exchange;
+      this.connections = connections;
       this.loaded = loaded;
     }
 
@@ -168,7 +156,9 @@ final class Deployer {
     }
 
     @Override
-    public void meet(Map<Integer, Member> nodes) {}
+    public void meet(Map<Integer, Member> nodes) {
+      connections.meet(nodes);
+    }
 
     @Override
     public void takeOver(long epoch, List<TaskSnapshot> snapshots) {
@@ -204,7 +194,7 @@ final class Deployer {
       if (!closed) {
         closed = true;
         tasks.close();
-        exchange.close();
+        connections.exchange.close();
         code.giveBack(assignment.submission().name(), loaded, tasks.stopped());
       }
     }

@@ -460,6 +460,11 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   }
 
   @Override
+  public boolean movesTasks() {
+    return true;
+  }
+
+  @Override
   public void deploy(
       Assignment assignment,
       Map<Integer, Member> nodes,
@@ -467,11 +472,10 @@ final class LiveEnvironment implements Environment, Transport.Listener {
       Consumer<Report> reports,
       Consumer<NodeShare> ready,
       Consumer<Exception> failed) {
-    List<Member> nodeOfTask = places.stream().map(nodes::get).toList();
     var lost = new CompletableFuture<String>();
     Consumer<Report> reportsHere = report -> control.execute(() -> reports.accept(report));
     io(
-        () -> deployer.deploy(assignment, nodeOfTask, reportsHere, lost::complete),
+        () -> deployer.deploy(assignment, nodes, places, reportsHere, lost::complete),
         tasks -> {
           ready.accept(tasks);
           var _ =

@@ -26,6 +26,15 @@ public final class QuietTime {
     observedAt = now;
   }
 
+  long nanos() {
+    return nanos;
+  }
+
+  /** Counts the time for which it was quiet on another node. */
+  void add(long earlierNanos) {
+    nanos += earlierNanos;
+  }
+
   void restart() {
     nanos = 0;
   }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -45,6 +46,14 @@ public final class SourceIntake {
   /** Once a wholly idle task has news, how long its other partitions have to show theirs. */
   private static final long GRACE_NANOS = 5_000_000_000L;
 
+  /**
+   * What a task that moves knows of its partitions beyond their positions.
+   *
+   * @param quietNanos by name, how long each that is not idle has been quiet
+   * @param inGrace those of them that are only awake because another has woken
+   */
+  public record Unsaved(int nextNumber, Map<String, Long> quietNanos, Set<String> inGrace) {}
+
   private static final class Lane {
     final int number;
     final String name;
@@ -54,6 +63,7 @@ public final class SourceIntake {
     @Nullable Status postponed;
     long lines;
     boolean idle;
+    boolean leftIdle;
     QuietTime quiet;
 
     Lane(int number, String name, Source.Reader reader, QuietTime quiet) {
@@ -99,6 +109,14 @@ public final class SourceIntake {
    */
   private final Set<Lane> inGrace = new HashSet<>();
 
+  /**
+   * The partitions that were idle until the task moved, and are awake only because nobody read them
+   * meanwhile. They are idle again once none is left {@link #unread}.
+   */
+  private final Set<Lane> dozing = new LinkedHashSet<>();
+
+  private final Set<Lane> unread = new HashSet<>();
+
   private @Nullable Lane begunUnordered;
   private int nextNumber;
   private int everyones;
@@ -114,6 +132,18 @@ public final class SourceIntake {
       Source source,
       Plan.Task self,
       List<TaskSnapshot> restored,
+      @Nullable Duration idle,
+      Consumer<LogEntry.Lines> causes)
+      throws IOException {
+    this(source, self, restored, null, idle, causes);
+  }
+
+  /** Likewise, for a task that may have left another node at those snapshots. */
+  public SourceIntake(
+      Source source,
+      Plan.Task self,
+      List<TaskSnapshot> restored,
+      @Nullable Unsaved moved,
       @Nullable Duration idle,
       Consumer<LogEntry.Lines> causes)
       throws IOException {
@@ -143,13 +173,15 @@ public final class SourceIntake {
     for (var each : saved.entrySet()) {
       if (names.has(each.getKey())) {
         Position at = each.getValue();
-        resume(each.getKey(), at);
+        resume(each.getKey(), at, moved);
         if (!restored.isEmpty()) {
           restoredCursors.put(each.getKey(), cursor(at.offset(), at.note()));
         }
       }
     }
-    if (inGrace.size() < lanes.size()) {
+    if (moved != null) {
+      nextNumber = moved.nextNumber;
+    } else if (inGrace.size() < lanes.size()) {
       inGrace.clear();
     }
   }
@@ -184,16 +216,22 @@ public final class SourceIntake {
   }
 
   /** Whatever came while the pipeline was down is news, so no partition starts idle. */
-  private void resume(String name, Position at) throws IOException {
-    int number = number(name);
+  private void resume(String name, Position at, @Nullable Unsaved moved) throws IOException {
+    int number = moved == null ? number(name) : at.partition();
     own.put(name, number);
     start.add(
         new Position(number, name, at.offset(), at.note(), at.lines(), at.watermark(), false));
     if (!at.ended()) {
       Lane lane = open(number, name, cursor(at.offset(), at.note()));
       counted(number, at.lines());
-      if (at.idle()) {
+      if (at.idle() || (moved != null && moved.inGrace.contains(name))) {
         beginGrace(lane);
+      }
+      if (moved != null && at.idle()) {
+        dozing.add(lane);
+        unread.add(lane);
+      } else if (moved != null) {
+        lane.quiet.add(moved.quietNanos.getOrDefault(name, 0L));
       }
     }
   }
@@ -244,6 +282,30 @@ public final class SourceIntake {
 
   private boolean anyAwake() {
     return idleLanes + inGrace.size() < lanes.size();
+  }
+
+  /**
+   * Readies the task to move at the next barrier. Nobody reads its partitions until it is open
+   * again, so those that are idle wake, and no record that comes to them meanwhile is made late.
+   * Its {@link #withCursors positions} still call them idle.
+   */
+  public Unsaved leave() {
+    Map<String, Long> quiet = new HashMap<>();
+    Set<String> graced = new HashSet<>();
+    for (Lane lane : lanes.values()) {
+      if (lane.idle || dozing.contains(lane)) {
+        lane.leftIdle = true;
+      } else {
+        quiet.put(lane.name, lane.quiet.nanos());
+        if (inGrace.contains(lane)) {
+          graced.add(lane.name);
+        }
+      }
+      if (lane.idle) {
+        note(lane, Then.MORE);
+      }
+    }
+    return new Unsaved(nextNumber, quiet, graced);
   }
 
   /** The positions that the task starts from. */
@@ -322,6 +384,7 @@ public final class SourceIntake {
 
   private void add(String name, Cursor from, long lines) throws IOException {
     wakeIfAllIdle();
+    giveDozersTheirGrace();
     Lane lane = open(number(name), name, from);
     own.put(name, lane.number);
     counted(lane.number, lines);
@@ -428,6 +491,9 @@ public final class SourceIntake {
     }
     if (lines.length() > 0 && !passedOver.getAsBoolean()) {
       lane.quiet = new QuietTime(idleNanos);
+      giveDozersTheirGrace();
+      dozing.remove(lane);
+      unread.remove(lane);
       inGrace.remove(lane);
       waker = null;
     } else if (caughtUp && !bounded && then != Then.GONE) {
@@ -449,9 +515,20 @@ public final class SourceIntake {
     }
   }
 
+  /** If no other was awake, the rest need their grace, since a burst may be coming to them all. */
+  private void giveDozersTheirGrace() {
+    if (dozing.size() + idleLanes == lanes.size()) {
+      dozing.clear();
+      unread.clear();
+    }
+  }
+
   /** Follows a read that caught up and gave no record with a time. */
   private void rest(Lane lane) {
-    if (lane.equals(waker)) {
+    unread.remove(lane);
+    if (!dozing.isEmpty() && unread.isEmpty()) {
+      List.copyOf(dozing).forEach(it -> note(it, Then.IDLE));
+    } else if (lane.equals(waker)) {
       waker = null;
       if (!lane.idle) {
         note(lane, Then.IDLE);
@@ -510,6 +587,8 @@ public final class SourceIntake {
     lane.idle = then == Then.IDLE;
     if (then != Then.MORE) {
       inGrace.remove(lane);
+      dozing.remove(lane);
+      unread.remove(lane);
     }
     if (then == Then.GONE) {
       lanes.remove(lane.number);
@@ -563,7 +642,7 @@ public final class SourceIntake {
                 stored(cursor.note()),
                 at.lines(),
                 at.watermark(),
-                at.idle()));
+                at.idle() || lane.leftIdle));
       }
     }
     return whole;

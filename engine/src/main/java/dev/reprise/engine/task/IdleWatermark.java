@@ -10,6 +10,9 @@ import java.util.Objects;
  * had. The task's own goes only by the partitions that are still there.
  */
 public final class IdleWatermark {
+  /** All that one knows, for a task that moves. */
+  public record Remembered(long departed, boolean speaks, long highest) {}
+
   /** That of a partition that went in an earlier attempt, if it was ahead of all others. */
   private final long departed;
 
@@ -24,6 +27,16 @@ public final class IdleWatermark {
     List<Position> positions = restored.stream().flatMap(it -> it.positions().stream()).toList();
     departed = positions.stream().anyMatch(it -> it.watermark() >= last) ? Long.MIN_VALUE : last;
     speaks = taskIndex == 0 && positions.isEmpty();
+  }
+
+  public IdleWatermark(Remembered other) {
+    departed = other.departed;
+    speaks = other.speaks;
+    highest = other.highest;
+  }
+
+  public Remembered remembered() {
+    return new Remembered(departed, speaks, highest);
   }
 
   /** The highest watermark, short of the end, in the snapshots of a source. */

@@ -175,6 +175,11 @@ public final class SourceTask implements Task {
     }
   }
 
+  /** Gives the {@link #lastWatermark} that it had on another node. */
+  public void hadReached(long lastWatermark) {
+    highest = Math.max(highest, lastWatermark);
+  }
+
   /** Gives the watermark of the input's other partitions, as far as this task's runner knows it. */
   public void compareNewPartitionsWith(LongSupplier watermark) {
     others = watermark;

@@ -1,45 +1,33 @@
 package dev.reprise.protocol.net;
 
 import dev.reprise.protocol.Member;
-import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One attempt's batches and grants, between this node and the others. */
 public final class Exchange implements AutoCloseable {
-  /** Takes the frames of an attempt that is over. */
-  static final Peer NOWHERE =
-      new Peer() {
-        @Override
-        public void deliver(int task, int channel, Batch batch) {}
-
-        @Override
-        public void announce(
-            int shuffle, int producer, long watermark, @Nullable Barrier barrier) {}
-
-        @Override
-        public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {}
-      };
-
   private static final int CALLS_AT_ONCE = 8;
   private static final long TICK_NANOS = 2_000_000;
   private static final long LONGEST_TICK_NANOS = 16 * TICK_NANOS;
   private static final int NODES_A_TICK = 4;
 
+  private record Address(String node, String name) {}
+
   private final Transport transport;
   private final String attempt;
   private final Consumer<String> onLoss;
-  private final Map<String, Link.Stream> streams = new HashMap<>();
-  private final List<Link> toCall = new ArrayList<>();
+  private final Map<Address, Link.Stream> streams = new HashMap<>();
+  private final Set<Link> toCall = new HashSet<>();
   private final Semaphore calls = new Semaphore(CALLS_AT_ONCE);
   private volatile BooleanSupplier unhurried = () -> false;
   private volatile int peers;
@@ -53,19 +41,47 @@ public final class Exchange implements AutoCloseable {
   }
 
   /** The attempt's tasks on another node. */
-  public synchronized Peer peer(Member node) {
-    return closed ? NOWHERE : streams.computeIfAbsent(node.id(), _ -> open(node));
+  public Peer peer(Member node) {
+    return peer(node, attempt);
   }
 
-  private Link.Stream open(Member node) {
+  /** The attempt's tasks on a node whose exchange has another name than this one. */
+  public synchronized Peer peer(Member node, String name) {
+    return closed
+        ? Peer.NOWHERE
+        : streams.computeIfAbsent(new Address(node.id(), name), _ -> open(node, name));
+  }
+
+  private Link.Stream open(Member node, String name) {
     Link link = transport.link(node);
     peers = streams.size() + 1;
-    // One of each two nodes calls, and each calls about half of its peers.
-    String self = transport.self().id();
-    if ((self.compareTo(node.id()) < 0) == ((self.hashCode() ^ node.id().hashCode()) % 2 == 0)) {
+    if (isToCall(node)) {
       toCall.add(link);
     }
-    return link.open(attempt, this::lose, this::tickNanos);
+    return link.open(name, this::lose, this::tickNanos);
+  }
+
+  /** One of each two nodes calls, and each calls about half of its peers. */
+  private boolean isToCall(Member node) {
+    String self = transport.self().id();
+    return (self.compareTo(node.id()) < 0) == ((self.hashCode() ^ node.id().hashCode()) % 2 == 0);
+  }
+
+  /** Connects ahead to a node that may become a peer. It is no loss if that fails. */
+  public void expect(Member node) {
+    if (isToCall(node)) {
+      transport.link(node).call();
+    }
+  }
+
+  /** Drops what is queued for the peers with other names, and no longer minds losing them. */
+  public synchronized void keepOnly(Set<String> names) {
+    for (Address address : List.copyOf(streams.keySet())) {
+      if (!names.contains(address.name)) {
+        Objects.requireNonNull(streams.remove(address)).close();
+      }
+    }
+    peers = streams.size();
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.reprise.protocol.net;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Peer;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
@@ -304,6 +305,18 @@ final class Link {
     }
   }
 
+  private record Handing(int task, Handover handover) implements Frame {
+    @Override
+    public int bytes() {
+      return 0;
+    }
+
+    @Override
+    public void writeTo(Peer packet) {
+      packet.handOver(task, handover);
+    }
+  }
+
   /** One attempt's traffic on this link. Once closed or lost, it drops what it is given. */
   final class Stream implements Peer {
     private final String attempt;
@@ -338,6 +351,11 @@ final class Link {
     @Override
     public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {
       add(new Grant(shuffle, consumer, bytes, consumerWatermark));
+    }
+
+    @Override
+    public void handOver(int task, Handover handover) {
+      add(new Handing(task, handover));
     }
 
     private void add(Frame frame) {

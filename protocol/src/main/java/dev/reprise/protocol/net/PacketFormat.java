@@ -17,6 +17,8 @@ package dev.reprise.protocol.net;
  * PIECE    | 8 | payload length |                        goes in front of the next batch's payload
  * TIME     | 9 | shuffle | producer | watermark |        for all the node's consumers
  * POSITIONS| 10 | as ReadingPositions draws them |       of the next batch; from feature level 7
+ * PLACES   | 11 | count | that many seats |              of the next barrier; from feature level 7
+ * HANDOVER | 12 | task | payload length |                in JSON; from feature level 7
  * PROOF    | 64 | payload length |                       of the cluster's secret, once that has changed
  * </pre>
  *
@@ -39,6 +41,8 @@ final class PacketFormat {
   static final int PIECE = 8;
   static final int TIME = 9;
   static final int POSITIONS = 10;
+  static final int PLACES = 11;
+  static final int HANDOVER = 12;
   static final int PROOF = 64;
 
   static final int MAX_HEADERS_BYTES = 1 << 20;

@@ -9,11 +9,14 @@ import dev.reprise.engine.output.Stamps;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.runtime.exchange.Standing;
+import dev.reprise.store.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -66,6 +69,7 @@ final class PacketReader extends ByteToMessageDecoder {
   private final List<byte[]> pieces = new ArrayList<>();
   private int pieceBytes;
   private ReadingPositions positions = ReadingPositions.NONE;
+  private final List<Integer> places = new ArrayList<>();
   private long watermark;
   private @Nullable Unfinished unfinished;
   private boolean failed;
@@ -145,15 +149,37 @@ final class PacketReader extends ByteToMessageDecoder {
         unfinished = new Unfinished(length, pieces::add);
       }
       case PacketFormat.POSITIONS -> positions = ReadingPositions.readFrom(headers);
+      case PacketFormat.PLACES -> {
+        for (int left = readInt(); left > 0; left--) {
+          places.add(readInt());
+        }
+      }
+      case PacketFormat.HANDOVER -> {
+        Peer tasks = attempt();
+        int task = readInt();
+        unfinished = new Unfinished(readPayloadLength(), it -> tasks.handOver(task, handover(it)));
+      }
       default -> throw new Malformed("unknown frame type " + type);
     }
   }
 
-  private void readForTask(int type) {
-    Peer tasks = attempt;
-    if (tasks == null) {
+  private Peer attempt() {
+    if (attempt == null) {
       throw new Malformed("a frame belongs to no attempt");
     }
+    return attempt;
+  }
+
+  private static Handover handover(byte[] json) {
+    try {
+      return Json.parse(json, Handover.class);
+    } catch (IOException e) {
+      throw new Malformed("a task's handover can't be read: " + e.getMessage());
+    }
+  }
+
+  private void readForTask(int type) {
+    Peer tasks = attempt();
     int taskOrShuffle = readInt();
     int within = readInt();
     watermark += headers.readZigzag();
@@ -191,7 +217,9 @@ final class PacketReader extends ByteToMessageDecoder {
     for (int left = readInt(); left > 0; left--) {
       standings.put(readText(), readStanding());
     }
-    return new Barrier(epoch, captureNext, holds, standings);
+    Barrier barrier = new Barrier(epoch, captureNext, holds, standings).moving(places);
+    places.clear();
+    return barrier;
   }
 
   private Standing readStanding() {

@@ -7,8 +7,10 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.runtime.exchange.Standing;
+import dev.reprise.store.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -91,6 +93,11 @@ final class PacketWriter implements Peer {
 
   @Override
   public void announce(int shuffle, int producer, long itsWatermark, @Nullable Barrier barrier) {
+    if (barrier != null && barrier.moves()) {
+      headers.writeByte(PacketFormat.PLACES);
+      headers.writeVarint(barrier.places().size());
+      barrier.places().forEach(headers::writeVarint);
+    }
     int type = barrier == null ? PacketFormat.TIME : PacketFormat.BARRIER;
     writeStart(type, shuffle, producer, itsWatermark);
     if (barrier != null) {
@@ -107,6 +114,13 @@ final class PacketWriter implements Peer {
   public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {
     writeStart(PacketFormat.GRANT, shuffle, consumer, consumerWatermark);
     headers.writeVarint(bytes);
+  }
+
+  @Override
+  public void handOver(int task, Handover handover) {
+    headers.writeByte(PacketFormat.HANDOVER);
+    headers.writeVarint(task);
+    writePayload(Bytes.of(Json.bytes(handover)));
   }
 
   boolean isEmpty() {

@@ -281,7 +281,7 @@ public final class Transport implements AutoCloseable {
   }
 
   Peer tasksOf(String attempt) {
-    return attempts.getOrDefault(attempt, Exchange.NOWHERE);
+    return attempts.getOrDefault(attempt, Peer.NOWHERE);
   }
 
   /** Connects from another thread, because looking a host's name up blocks. */

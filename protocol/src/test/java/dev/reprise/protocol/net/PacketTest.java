@@ -95,7 +95,8 @@ class PacketTest {
             "batch 1 2 [1, 2, 3] 1000 null",
             "time 1 2 1000 null",
             "time 1 2 1001 Barrier[epoch=7, captureNext=[s], holds=true,"
-                + " standings={s=Standing[state=IDLE, watermark=2, owedAfter=4]}, inputs={}]",
+                + " standings={s=Standing[state=IDLE, watermark=2, owedAfter=4]}, inputs={},"
+                + " places=[]]",
             "grant 3 4 512 999");
   }
 

@@ -77,7 +77,8 @@ public final class Player {
   /**
    * Starts an epoch.
    *
-   * @param before the epoch before, whose functions live on, as in production, within one attempt
+   * @param before the epoch before, whose functions live on, as in production, until the task
+   *     restarts or moves
    */
   public Player(
       Supplier<PipelineDefinition> code,
@@ -106,7 +107,7 @@ public final class Player {
       }
     }
     Player earlier =
-        before != null && before.opening.header().attempt() == header.attempt() ? before : null;
+        before != null && header.carriesOnFrom(before.opening.header()) ? before : null;
     if (earlier != null) {
       outside.carryOn(earlier.outside);
     }

@@ -1,5 +1,6 @@
 package dev.reprise.runtime.exchange;
 
+import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,20 @@ import org.jspecify.annotations.Nullable;
  * <p>A consumer holds back what follows a barrier until every producer has sent that barrier. So a
  * batch counts only what is in flight of its own epoch and earlier ones. Producers that are ahead
  * can then never take the credit that the last one needs to reach its barrier.
+ *
+ * <p>A consumer that moves takes nothing until the epoch that it left in has committed. Meanwhile
+ * more may wait for it on its new node, so that its producers go on feeding the other consumers.
  */
 final class CreditAccount {
+  /** How many of its usual queues may wait for a consumer that moves: a few seconds of work. */
+  private static final int QUEUES_WHILE_AWAY = 12;
+
+  /**
+   * That room shrinks by this part of what the consumer takes, so its producers get the rest while
+   * it catches up.
+   */
+  private static final int PART_TAKEN_BACK = 4;
+
   private record Unsent(Outlet from, Batch batch, int cost) {}
 
   private static final class EpochSpending {
@@ -27,9 +40,8 @@ final class CreditAccount {
     }
   }
 
-  private final Peer node;
-  private final int consumer;
-  private final int window;
+  private final Plan.Task consumer;
+  private int window;
   private final EarnedCredit earned;
 
   /** Null for a table's rows, or if the consumer's node may be below {@link Credit#PACED_LEVEL}. */
@@ -42,14 +54,44 @@ final class CreditAccount {
 
   private long granted;
 
-  CreditAccount(
-      Peer node, int consumer, int window, EarnedCredit earned, @Nullable QueueLimit limit) {
+  /** The consumer's first epoch on its present node, and the further room from that epoch on. */
+  private long movedIn;
+
+  private long roomToMove;
+
+  /** It must be given its {@link #terms} before any batch. */
+  CreditAccount(Plan.Task consumer, EarnedCredit earned, @Nullable QueueLimit limit) {
     this.limit = limit;
-    this.node = node;
     this.consumer = consumer;
-    this.window = window;
     this.earned = earned;
     epochs.add(new EpochSpending(0));
+  }
+
+  /** Sets what depends on where tasks are. */
+  void terms(int producers, int itsWindow, int mostInFlight) {
+    try (var _ = lock.hold()) {
+      window = itsWindow;
+      earned.allowInFlight(mostInFlight);
+      if (limit != null) {
+        limit.shareAmong(producers);
+      }
+    }
+  }
+
+  /** Says that the consumer is on another node from this epoch on. */
+  void consumerMoves(long epoch, long mostBytes) {
+    try (var _ = lock.hold()) {
+      movedIn = epoch;
+      roomToMove = Math.min(mostBytes, QUEUES_WHILE_AWAY * queueBytes());
+    }
+  }
+
+  /** Says that this node, which had no producers, has some from this epoch on. */
+  void reopen(long epoch) {
+    try (var _ = lock.hold()) {
+      epochs.clear();
+      epochs.add(new EpochSpending(epoch));
+    }
   }
 
   /** Sends a batch as soon as there is any credit, and then tells its outlet. */
@@ -71,7 +113,11 @@ final class CreditAccount {
     try (var _ = lock.hold()) {
       spendingOf(from.epoch()).inFlight += Credit.cost(batch);
     }
-    node.deliver(consumer, from.channel(), batch);
+    deliver(from, batch);
+  }
+
+  private void deliver(Outlet from, Batch batch) {
+    from.nodeOf(consumer.index()).deliver(consumer.id(), from.channel(), batch);
   }
 
   private EpochSpending spendingOf(long epoch) {
@@ -85,7 +131,8 @@ final class CreditAccount {
   private @Nullable Unsent admit() {
     long left = Math.min(window + (long) earned.bytes(), queueBytes());
     for (EpochSpending epoch : epochs) {
-      if (epoch.inFlight < left && !epoch.waiting.isEmpty()) {
+      if (epoch.inFlight < left + (epoch.epoch < movedIn ? 0 : roomToMove)
+          && !epoch.waiting.isEmpty()) {
         epoch.inFlight += epoch.waiting.element().cost;
         if (limit != null) {
           limit.sent(epoch.inFlight);
@@ -107,7 +154,7 @@ final class CreditAccount {
    */
   int batchBytes(int producers) {
     try (var _ = lock.hold()) {
-      return (int) (queueBytes() / 4 / producers);
+      return (int) (Math.max(queueBytes(), roomToMove / QUEUES_WHILE_AWAY) / 4 / producers);
     }
   }
 
@@ -121,7 +168,7 @@ final class CreditAccount {
 
   private void sendWaiting(@Nullable Unsent first) {
     for (Unsent next = first; next != null; ) {
-      node.deliver(consumer, next.from.channel(), next.batch);
+      deliver(next.from, next.batch);
       next.from.sent();
       try (var _ = lock.hold()) {
         next = admit();
@@ -137,7 +184,11 @@ final class CreditAccount {
       if (limit != null && bytes > 0) {
         limit.taken(bytes);
       }
-      epochs.getFirst().inFlight -= bytes;
+      EpochSpending slowest = epochs.getFirst();
+      slowest.inFlight = Math.max(0, slowest.inFlight - bytes);
+      if (slowest.epoch >= movedIn) {
+        roomToMove = Math.max(0, roomToMove - Math.ceilDiv(bytes, PART_TAKEN_BACK));
+      }
       first = admit();
     }
     sendWaiting(first);
@@ -150,15 +201,25 @@ final class CreditAccount {
       for (EpochSpending each : epochs) {
         inFlight += each.epoch <= epoch ? each.inFlight : 0;
       }
-      return Math.max(0, inFlight - window - earned.bytes());
+      return Math.max(0, inFlight - window - earned.bytes() - roomToMove);
     }
   }
 
-  /** Says that the slowest producer is about to send its barrier. */
+  /**
+   * Says that the slowest producer is about to send its barrier. What a consumer's old node owes is
+   * written off, since that node may leave before its last grants have gone.
+   */
   void endEpoch() {
+    Unsent first = null;
     try (var _ = lock.hold()) {
-      spendingOf(epochs.getFirst().epoch + 1).inFlight += epochs.getFirst().inFlight;
-      epochs.removeFirst();
+      EpochSpending next = spendingOf(epochs.getFirst().epoch + 1);
+      long owed = epochs.removeFirst().inFlight;
+      if (next.epoch == movedIn) {
+        first = admit();
+      } else {
+        next.inFlight += owed;
+      }
     }
+    sendWaiting(first);
   }
 }

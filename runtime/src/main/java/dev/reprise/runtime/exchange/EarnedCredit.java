@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * long.
  */
 public final class EarnedCredit {
-  private final int mostInFlight;
+  private int mostInFlight;
   private final long periodNanos;
   private final LongSupplier clock;
   private long markedAt;
@@ -31,6 +31,10 @@ public final class EarnedCredit {
       markedAt = now;
       handledThen = handled;
     }
+  }
+
+  void allowInFlight(int most) {
+    mostInFlight = most;
   }
 
   int bytes() {

@@ -57,6 +57,14 @@ public final class Inbox {
     }
   }
 
+  /** What it has heard up to a barrier, for a task that moves. */
+  public record Heard(
+      Watermarks.Learnt watermarks,
+      List<Integer> unheard,
+      List<Integer> tablesBehind,
+      long start,
+      long given) {}
+
   /** The watermark of the empty batch which says that a channel has woken behind its barrier. */
   public static final long WOKE = Long.MIN_VALUE;
 
@@ -89,7 +97,7 @@ public final class Inbox {
   /** The channels of tables that have yet to reach the watermark that the task started at. */
   private final BitSet tablesBehind = new BitSet();
 
-  private final long start;
+  private long start;
 
   /** Arrivals of one channel, which wait until it is known whether that is alone. */
   private final ArrayDeque<Arrival> early = new ArrayDeque<>();
@@ -451,10 +459,38 @@ public final class Inbox {
     return senders != null && alignedShuffles == senders.shuffles();
   }
 
+  /** Ask once the barrier is {@link #allAligned}, when nothing of its epoch is left. */
+  Heard heard() {
+    return new Heard(
+        watermarks.learnt(),
+        unheard.stream().boxed().toList(),
+        tablesBehind.stream().boxed().toList(),
+        start,
+        given);
+  }
+
+  /**
+   * Stands as another node's inbox did at a barrier, after so many others. It must not have been
+   * polled.
+   */
+  void takeOver(Heard heard, long barriersBefore) {
+    watermarks.takeOver(heard.watermarks);
+    unheard.clear();
+    heard.unheard.forEach(unheard::set);
+    tablesBehind.clear();
+    heard.tablesBehind.forEach(tablesBehind::set);
+    start = heard.start;
+    given = heard.given;
+    epoch = barriersBefore;
+  }
+
   /** Opens every channel again. What was held arrived before anything not yet looked at. */
   void beginEpoch() {
     watermarks.beginEpoch();
     epoch++;
+    if (senders != null) {
+      senders.beginEpoch(epoch, paused);
+    }
     alignedShuffles = 0;
     held.reversed().forEach(released::addFirst);
     held.clear();

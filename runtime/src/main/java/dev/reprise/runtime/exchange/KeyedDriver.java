@@ -142,6 +142,18 @@ public final class KeyedDriver {
     task.stampResults(stamping);
   }
 
+  /** What the task's next node needs, at a barrier that passed no records. */
+  public Handover.OfKeyed leave() {
+    return new Handover.OfKeyed(inbox.heard(), stamping);
+  }
+
+  /** Stands at the barrier at which the task left another node, after so many others. */
+  public void takeOver(Handover.OfKeyed left, long barriersBefore) {
+    inbox.takeOver(left.heard(), barriersBefore);
+    stamping = left.stamping();
+    task.stampResults(stamping);
+  }
+
   /** Whether the task has timers to fire. They must find a newly added table as of their time. */
   public boolean mustFire() {
     return task.timersDue() && !(pacer.hasMore() ? awaitedTables : inbox.awaitsTables());

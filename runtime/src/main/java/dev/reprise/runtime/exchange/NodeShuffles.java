@@ -4,20 +4,25 @@ import dev.reprise.host.Threads;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's ends of all the shuffles of an attempt. Records keep to the channel between two tasks,
  * but watermarks, barriers and credit go between a task and a node.
+ *
+ * <p>An epoch is known here by how many barriers came before it in the attempt.
  */
 public final class NodeShuffles implements Peer {
   /** Runs an action, which never blocks, after some nanoseconds. */
@@ -28,6 +33,11 @@ public final class NodeShuffles implements Peer {
   private static final ScheduledExecutorService TIMER =
       Executors.newSingleThreadScheduledExecutor(Threads.shared("reprise-watermarks"));
 
+  /** What may wait for a task that is moving, and for all that are moving to one node. */
+  private static final long ROOM_OF_A_TASK = 16 << 20;
+
+  private static final long ROOM_OF_A_NODE = 64 << 20;
+
   private final Plan plan;
   private final DriverClock clock;
   private final Predicate<Peer> paced;
@@ -36,7 +46,9 @@ public final class NodeShuffles implements Peer {
   private final Map<String, List<Plan.Channel>> channels = new HashMap<>();
 
   /** By task id, the ends that feed it. */
-  private final ReceivingEnd[] @Nullable [] feeding;
+  private final ReceivingEnd[][] feeding;
+
+  private List<Peer> nodeOfTask;
 
   /**
    * {@code remote} is asked only about the tasks that are not {@code here}.
@@ -64,13 +76,56 @@ public final class NodeShuffles implements Peer {
     this.paced = node -> level >= Credit.PACED_LEVEL || node.equals(this);
     this.plan = plan;
     this.clock = clock;
-    this.feeding = new ReceivingEnd[plan.tasks().size()][];
-    IntFunction<Peer> nodeOf = task -> here.test(task) ? this : remote.apply(task);
+    this.nodeOfTask = nodes(here, remote);
+    IntFunction<Peer> nodeOf = nodeOfTask::get;
     int queues = Shuffle.mostInARow(plan);
     for (Shuffle shuffle : Shuffle.of(plan)) {
       sending.add(new SendingEnd(shuffle, this, nodeOf, paced, queues, caution, clock));
       receiving.add(new ReceivingEnd(shuffle, nodeOf, clock, delays));
     }
+    this.feeding =
+        plan.tasks().stream()
+            .map(task ->
+                receiving.stream()
+                    .filter(it -> it.shuffle.target().equals(task.operator().name()))
+                    .toArray(ReceivingEnd[]::new))
+            .toArray(ReceivingEnd[][]::new);
+  }
+
+  private List<Peer> nodes(IntPredicate here, IntFunction<Peer> remote) {
+    return plan.tasks().stream()
+        .map(task -> here.test(task.id()) ? this : remote.apply(task.id()))
+        .toList();
+  }
+
+  /**
+   * Says where tasks are from an epoch on. It must come before this node sends or hears the barrier
+   * before that epoch, as must the {@link #inbox} of each task that comes here.
+   *
+   * @return what completes once that barrier has come from all who feed those tasks
+   */
+  public CompletableFuture<Void> place(long epoch, IntPredicate here, IntFunction<Peer> remote) {
+    List<Peer> before = nodeOfTask;
+    nodeOfTask = nodes(here, remote);
+    Map<Peer, Integer> gains = new HashMap<>();
+    Set<ReceivingEnd> awaited = new HashSet<>();
+    for (int task = 0; task < feeding.length; task++) {
+      if (feeding[task].length > 0 && !nodeOfTask.get(task).equals(before.get(task))) {
+        gains.merge(nodeOfTask.get(task), 1, Integer::sum);
+        awaited.addAll(here.test(task) ? List.of(feeding[task]) : List.of());
+      }
+    }
+    ToLongFunction<Peer> room =
+        node -> Math.min(ROOM_OF_A_TASK, ROOM_OF_A_NODE / gains.getOrDefault(node, 1));
+    sending.forEach(it -> it.place(epoch, nodeOfTask::get, room));
+    List<CompletableFuture<Void>> barriers = new ArrayList<>();
+    for (ReceivingEnd end : receiving) {
+      CompletableFuture<Void> aligned = end.place(epoch, nodeOfTask::get, here);
+      if (awaited.contains(end)) {
+        barriers.add(aligned);
+      }
+    }
+    return CompletableFuture.allOf(barriers.toArray(CompletableFuture<?>[]::new));
   }
 
   private static void schedule(long nanos, Runnable action) {
@@ -78,41 +133,39 @@ public final class NodeShuffles implements Peer {
   }
 
   /**
-   * Makes the inbox of a keyed task here. All must be made before any task starts.
+   * Makes the inbox of a keyed task here, whose first epoch on this node is given. Those of the
+   * attempt's first must all be made before any task starts.
    *
    * @param wake is called, on any thread, when something has arrived
    */
-  public Inbox inbox(Plan.Task task, long watermark, Runnable wake) {
+  public Inbox inbox(Plan.Task task, long epoch, long watermark, Runnable wake) {
     String operator = task.operator().name();
-    List<ReceivingEnd> ends =
-        receiving.stream().filter(it -> it.shuffle.target().equals(operator)).toList();
+    List<ReceivingEnd> ends = List.of(feeding[task.id()]);
     var inbox =
         new Inbox(
             channels.computeIfAbsent(operator, _ -> plan.channels(task)),
             new Senders(task.index(), ends, paced),
             watermark,
             clock);
-    ends.forEach(it -> it.add(task.index(), inbox, wake));
-    feeding[task.id()] = ends.toArray(ReceivingEnd[]::new);
+    ends.forEach(it -> it.add(task.index(), epoch, inbox, wake));
     return inbox;
   }
 
   /**
-   * Makes a task's outlets, in the order of its routes.
+   * Makes a task's outlets, in the order of its routes, for its first epoch on this node.
    *
    * @param wake is called, on any thread, when what it may be waiting for has come
    */
-  public List<Outlet> outlets(Plan.Task task, Runnable wake) {
+  public List<Outlet> outlets(Plan.Task task, long epoch, Runnable wake) {
     return sending.stream()
         .filter(it -> it.shuffle.producers().getFirst().id() == task.id() - task.index())
-        .map(it -> it.open(task.index(), wake))
+        .map(it -> it.open(task.index(), epoch, wake))
         .toList();
   }
 
   @Override
   public void deliver(int task, int channel, Batch batch) {
-    for (ReceivingEnd end :
-        Objects.requireNonNull(feeding[task], "that task is not on this node")) {
+    for (ReceivingEnd end : feeding[task]) {
       if (end.shuffle.hasChannel(channel)) {
         end.deliver(task - end.shuffle.consumers().getFirst().id(), channel, batch);
         return;

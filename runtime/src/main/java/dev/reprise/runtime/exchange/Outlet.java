@@ -1,6 +1,7 @@
 package dev.reprise.runtime.exchange;
 
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One producer's end of a shuffle. Its public methods belong to the producer's thread. */
@@ -10,6 +11,9 @@ public final class Outlet {
    */
   private static final int MOST_OVERDRAFT_BYTES = 2 << 20;
 
+  /** What a producer has told its consumers, and last heard from them. */
+  public record Said(long watermark, long idleness, List<Integer> woken, long consumersWatermark) {}
+
   private final SendingEnd end;
   private final int producer;
   private final Runnable wake;
@@ -17,7 +21,7 @@ public final class Outlet {
   /** The consumers that have had records, and so were woken, since it last said that it is idle. */
   private final BitSet woken = new BitSet();
 
-  /** How many barriers it has sent. */
+  /** How many barriers the producer has sent in this attempt. */
   private long epoch;
 
   private long saidWatermark = Long.MIN_VALUE;
@@ -28,8 +32,9 @@ public final class Outlet {
   private volatile boolean awaitsGrant;
   private volatile boolean awaitsWatermark;
 
-  Outlet(SendingEnd end, int producer, Runnable wake) {
+  Outlet(SendingEnd end, int producer, long epoch, Runnable wake) {
     this.end = end;
+    this.epoch = epoch;
     this.producer = producer;
     this.wake = wake;
   }
@@ -45,7 +50,7 @@ public final class Outlet {
 
   /** The size at which a batch that begins now should go, so that no barrier waits long for it. */
   public int batchBytes(int consumer) {
-    return end.batchBytes(consumer);
+    return end.batchBytes(consumer, epoch);
   }
 
   /** Sends a batch once it has credit. Nothing else may be sent while this {@link #isBlocked}. */
@@ -127,9 +132,26 @@ public final class Outlet {
     saidWatermark = idle ? saidWatermark : said;
     spoken = true;
     if (barrier != null) {
-      end.endEpoch(epoch++);
+      end.endEpoch(epoch);
     }
-    end.announce(producer, said, barrier);
+    end.announce(producer, epoch, said, barrier);
+    epoch += barrier == null ? 0 : 1;
+  }
+
+  /** Closes it after the barrier at which its producer leaves the node. */
+  public Said leave() {
+    end.close(this);
+    return new Said(
+        saidWatermark, saidIdleness, woken.stream().boxed().toList(), consumersWatermark());
+  }
+
+  /** Goes on from the outlet that the producer had on another node. */
+  public void takeOver(Said said) {
+    saidWatermark = said.watermark;
+    saidIdleness = said.idleness;
+    spoken = true;
+    said.woken.forEach(woken::set);
+    var _ = end.raiseConsumersWatermark(said.consumersWatermark);
   }
 
   /**
@@ -154,6 +176,10 @@ public final class Outlet {
 
   long epoch() {
     return epoch;
+  }
+
+  Peer nodeOf(int consumer) {
+    return end.nodeOf(consumer, epoch);
   }
 
   int channel() {

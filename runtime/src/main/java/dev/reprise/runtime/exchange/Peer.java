@@ -20,6 +20,23 @@ public interface Peer {
    */
   long OVERLAP = Long.MIN_VALUE + 3;
 
+  /** Drops all that it is given. */
+  Peer NOWHERE =
+      new Peer() {
+        @Override
+        public void deliver(int task, int channel, Batch batch) {}
+
+        @Override
+        public void announce(
+            int shuffle, int producer, long watermark, @Nullable Barrier barrier) {}
+
+        @Override
+        public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {}
+
+        @Override
+        public void handOver(int task, Handover handover) {}
+      };
+
   /** Queues a batch for a channel of a task. Credit bounds what is queued. */
   void deliver(int task, int channel, Batch batch);
 
@@ -32,4 +49,9 @@ public interface Peer {
 
   /** Returns credit to all the node's producers, with the watermark of the consumer's input. */
   void grant(int shuffle, int consumer, int bytes, long consumerWatermark);
+
+  /** Gives the node what a task that is moving there knows beyond its snapshot. */
+  default void handOver(int task, Handover handover) {
+    throw new UnsupportedOperationException("no task can move here");
+  }
 }

@@ -14,7 +14,8 @@ final class QueueLimit {
 
   private final RecentWork taken;
   private final Caution caution;
-  private final double share;
+  private final int channels;
+  private double share;
   private final LongSupplier clock;
   private long takenAt;
 
@@ -44,9 +45,15 @@ final class QueueLimit {
             Math.clamp(channels * 15_000_000L, RecentWork.USUAL_HORIZON_NANOS, 1_000_000_000),
             queues);
     this.caution = caution;
+    this.channels = channels;
     this.share = (double) producers / channels;
     this.clock = nanos;
     this.takenAt = nanos.getAsLong();
+  }
+
+  /** Says that the node now has so many of the consumer's channels. */
+  void shareAmong(int producers) {
+    share = (double) producers / channels;
   }
 
   /** Says that a batch has gone, with which so much is in flight. */

@@ -3,15 +3,14 @@ package dev.reprise.runtime.exchange;
 import dev.reprise.capture.log.ChannelWatermarks;
 import dev.reprise.runtime.exchange.Inbox.Arrival;
 import dev.reprise.runtime.exchange.Inbox.Carriage;
-import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,22 +24,32 @@ import org.jspecify.annotations.Nullable;
  *   <li>one barrier, when the last producer has sent it, with each producer's own watermark.
  * </ul>
  *
- * Whatever follows a producer's barrier is marked with the next epoch, for which inboxes hold it.
+ * Whatever follows a producer's barrier is marked with the next epoch, for which inboxes hold it. A
+ * consumer that moves is told only of the epochs in which it is here.
  */
 final class ReceivingEnd {
   private static final long PERIOD_NANOS_A_PRODUCER = 500_000;
   private static final long LONGEST_PERIOD_NANOS = 250_000_000;
 
   private static final class LocalConsumer {
+    final int index;
     final Inbox inbox;
     final Runnable wake;
+    final long firstEpoch;
+    long lastEpoch = Long.MAX_VALUE;
 
     /** The floor that it has yet to take. It gets no other meanwhile, so that none pile up. */
     @Nullable Arrival floor;
 
-    LocalConsumer(Inbox inbox, Runnable wake) {
+    LocalConsumer(int index, long firstEpoch, Inbox inbox, Runnable wake) {
+      this.index = index;
+      this.firstEpoch = firstEpoch;
       this.inbox = inbox;
       this.wake = wake;
+    }
+
+    boolean isHereIn(long epoch) {
+      return epoch >= firstEpoch && epoch <= lastEpoch;
     }
 
     void add(Arrival arrival) {
@@ -60,12 +69,11 @@ final class ReceivingEnd {
     }
   }
 
+  /** The node of each producer, and the nodes that have any. */
+  record Origins(List<Peer> ofProducer, List<Peer> nodes) {}
+
   final Shuffle shuffle;
-
-  /** The nodes that have producers, and the place among them of each producer's. */
-  final List<Peer> nodes;
-
-  final int[] placeOfProducer;
+  final ByEpoch<Origins> origins;
 
   private final DriverClock clock;
   private final NodeShuffles.Delays delays;
@@ -90,6 +98,9 @@ final class ReceivingEnd {
   private long nextFloorAt;
   private boolean floorIsDue;
 
+  /** Completes when the last barrier at which tasks moved has come from every producer. */
+  private CompletableFuture<Void> moveAligned = CompletableFuture.completedFuture(null);
+
   ReceivingEnd(
       Shuffle shuffle, IntFunction<Peer> nodeOf, DriverClock clock, NodeShuffles.Delays delays) {
     int producers = shuffle.producers().size();
@@ -99,26 +110,51 @@ final class ReceivingEnd {
     this.periodNanos = Math.min(PERIOD_NANOS_A_PRODUCER * (producers - 1), LONGEST_PERIOD_NANOS);
     this.byIndex = new LocalConsumer[shuffle.consumers().size()];
     this.epochOf = new long[producers];
-    this.placeOfProducer = new int[producers];
+    this.origins = new ByEpoch<>(origins(nodeOf));
     this.nextFloorAt = clock.nanos();
     open.add(new OpenEpoch(producers));
-
-    Map<Peer, Integer> places = new LinkedHashMap<>();
-    for (Plan.Task producer : shuffle.producers()) {
-      placeOfProducer[producer.index()] =
-          places.computeIfAbsent(nodeOf.apply(producer.id()), _ -> places.size());
-    }
-    this.nodes = List.copyOf(places.keySet());
   }
 
-  void add(int index, Inbox inbox, Runnable wake) {
-    var consumer = new LocalConsumer(inbox, wake);
-    byIndex[index] = consumer;
-    consumers.add(consumer);
+  private Origins origins(IntFunction<Peer> nodeOf) {
+    List<Peer> nodes = shuffle.producers().stream().map(it -> nodeOf.apply(it.id())).toList();
+    return new Origins(nodes, nodes.stream().distinct().toList());
+  }
+
+  /**
+   * Says where tasks are from an epoch on, before any producer's barrier of the epoch before it is
+   * heard.
+   *
+   * @return what completes once they all have been, if the node has consumers in either epoch
+   */
+  CompletableFuture<Void> place(long first, IntFunction<Peer> nodeOf, IntPredicate here) {
+    origins.change(first, origins(nodeOf));
+    try (var _ = lock.hold()) {
+      if (consumers.isEmpty()) { // It has not been told of the last epochs.
+        epoch = first - 1;
+        Arrays.fill(epochOf, epoch);
+        heard.clear();
+        open.set(0, new OpenEpoch(epochOf.length));
+      }
+      for (LocalConsumer consumer : consumers) {
+        if (!here.test(shuffle.consumers().get(consumer.index).id())) {
+          consumer.lastEpoch = first - 1;
+        }
+      }
+      moveAligned = new CompletableFuture<>();
+      return moveAligned;
+    }
+  }
+
+  void add(int index, long firstEpoch, Inbox inbox, Runnable wake) {
+    var consumer = new LocalConsumer(index, firstEpoch, inbox, wake);
+    try (var _ = lock.hold()) {
+      byIndex[index] = consumer;
+      consumers.add(consumer);
+    }
   }
 
   private LocalConsumer consumer(int index) {
-    return Objects.requireNonNull(byIndex[index]);
+    return Objects.requireNonNull(byIndex[index], "that task is not on this node");
   }
 
   void deliver(int consumer, int channel, Batch batch) {
@@ -127,19 +163,25 @@ final class ReceivingEnd {
   }
 
   void announce(int producer, long said, @Nullable Barrier barrier) {
-    long wait;
+    long wait = 0;
+    CompletableFuture<Void> aligned;
     try (var _ = lock.hold()) {
-      if (!hear(producer, said, barrier) || floorIsDue) {
-        return;
+      long before = epoch;
+      if (hear(producer, said, barrier) && !floorIsDue) {
+        wait = nextFloorAt - clock.nanos();
+        floorIsDue = wait > 0;
+        if (!floorIsDue) {
+          raiseFloor();
+        }
       }
-      wait = nextFloorAt - clock.nanos();
-      if (wait <= 0) {
-        raiseFloor();
-        return;
-      }
-      floorIsDue = true;
+      aligned = epoch > before ? moveAligned : null;
     }
-    delays.after(wait, this::raiseDueFloor);
+    if (wait > 0) {
+      delays.after(wait, this::raiseDueFloor);
+    }
+    if (aligned != null) {
+      aligned.complete(null);
+    }
   }
 
   /** Returns whether the floor may have risen. */
@@ -180,7 +222,15 @@ final class ReceivingEnd {
     int channel = shuffle.firstChannel() + producer;
     var news =
         new Arrival(channel, Batch.saying(said), clock.nanos(), epochOf[producer], Carriage.NEWS);
-    consumers.forEach(it -> it.add(news));
+    giveAll(news);
+  }
+
+  private void giveAll(Arrival arrival) {
+    for (LocalConsumer consumer : consumers) {
+      if (consumer.isHereIn(arrival.epoch())) {
+        consumer.add(arrival);
+      }
+    }
   }
 
   private void align(Barrier barrier) {
@@ -189,9 +239,14 @@ final class ReceivingEnd {
     for (int producer = 0; producer < said.length; producer++) {
       all.add(shuffle.firstChannel() + producer, said[producer]);
     }
-    Arrival arrival = summary(all, barrier);
-    consumers.forEach(it -> it.add(arrival));
+    giveAll(summary(all, barrier));
     epoch++;
+    for (LocalConsumer consumer : List.copyOf(consumers)) {
+      if (consumer.lastEpoch < epoch) {
+        consumers.remove(consumer);
+        byIndex[consumer.index] = null;
+      }
+    }
     floor = Long.MIN_VALUE;
   }
 
@@ -228,7 +283,7 @@ final class ReceivingEnd {
     Arrival arrival = summary(awake, null);
     lastFloor = arrival;
     for (LocalConsumer consumer : consumers) {
-      if (consumer.floor == null) {
+      if (consumer.floor == null && consumer.isHereIn(epoch)) {
         consumer.floor = arrival;
         consumer.add(arrival);
       }
@@ -239,7 +294,10 @@ final class ReceivingEnd {
   @SuppressWarnings("ReferenceEquality")
   void tookFloor(int index) {
     try (var _ = lock.hold()) {
-      LocalConsumer consumer = consumer(index);
+      LocalConsumer consumer = byIndex[index];
+      if (consumer == null) {
+        return; // It is leaving, and has been given its last barrier.
+      }
       consumer.floor = consumer.floor == lastFloor ? null : lastFloor;
       if (consumer.floor != null) {
         consumer.add(consumer.floor);

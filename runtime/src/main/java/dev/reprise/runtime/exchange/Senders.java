@@ -13,6 +13,9 @@ final class Senders {
   private final Predicate<Peer> paced;
   private int toldWaitMillis;
 
+  /** How many barriers the consumer has passed in this attempt. */
+  private long epoch;
+
   Senders(int consumer, List<ReceivingEnd> ends, Predicate<Peer> paced) {
     this.consumer = consumer;
     this.ends = ends;
@@ -35,8 +38,17 @@ final class Senders {
   /** Returns a batch's credit at once, since its node may have had room for no other. */
   void took(int channel, Batch batch, long watermark) {
     ReceivingEnd end = endOf(channel);
-    Peer node = end.nodes.get(end.placeOfProducer[channel - end.shuffle.firstChannel()]);
+    Peer node = end.origins.at(epoch).ofProducer().get(channel - end.shuffle.firstChannel());
     node.grant(end.shuffle.number(), consumer, Credit.cost(batch), watermark);
+  }
+
+  /** Once tasks have moved, some nodes may have missed what it said, or heard it out of order. */
+  void beginEpoch(long number, boolean paused) {
+    epoch = number;
+    if (ends.stream().anyMatch(it -> it.origins.hasChanged())) {
+      toldWaitMillis = 0;
+      tell(paused ? Peer.PAUSE : Peer.RESUME);
+    }
   }
 
   void tookFloorOf(int channel) {
@@ -58,7 +70,7 @@ final class Senders {
 
   private void tell(Predicate<Peer> nodes, int bytes, long watermark) {
     for (ReceivingEnd end : ends) {
-      for (Peer node : end.nodes) {
+      for (Peer node : end.origins.at(epoch).nodes()) {
         if (nodes.test(node)) {
           node.grant(end.shuffle.number(), consumer, bytes, watermark);
         }

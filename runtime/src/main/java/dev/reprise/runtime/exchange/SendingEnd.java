@@ -10,23 +10,33 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one node's producers of a shuffle share: their credit, and their news of its consumers. */
 final class SendingEnd {
   private static final int MOST_EARNED_BYTES = 8 << 20;
 
+  /**
+   * Where the consumers are.
+   *
+   * @param nodes those that have any
+   * @param producers how many this node has
+   */
+  private record Destinations(List<Peer> ofConsumer, List<Peer> nodes, int producers) {}
+
   final Shuffle shuffle;
 
   /** By consumer. */
   final List<CreditAccount> accounts = new ArrayList<>();
 
-  private final int producers;
+  private final Peer here;
+  private final ByEpoch<Destinations> destinations;
 
-  /** How many of them have ended each epoch that some have yet to end. */
+  /** How many producers have ended each epoch that some have yet to end. */
   private final Map<Long, Integer> ended = new ConcurrentHashMap<>();
 
-  private final List<Peer> nodes;
   private final List<Outlet> outlets = new CopyOnWriteArrayList<>();
   private final AtomicLong consumersWatermark = new AtomicLong(Long.MIN_VALUE);
   private final Set<Integer> pausing = ConcurrentHashMap.newKeySet();
@@ -40,37 +50,85 @@ final class SendingEnd {
       Caution caution,
       DriverClock clock) {
     this.shuffle = shuffle;
-    this.nodes = shuffle.consumers().stream().map(it -> nodeOf.apply(it.id())).distinct().toList();
-    this.producers =
-        (int) shuffle.producers().stream().filter(it -> nodeOf.apply(it.id()).equals(here)).count();
-    int window =
-        Credit.room(shuffle.producers().size(), producers)
-            * Credit.window(producers, shuffle.channels());
+    this.here = here;
+    this.destinations = new ByEpoch<>(destinations(nodeOf));
     // Credit comes back late from another node, and from a task that takes turns with hundreds.
     long period = Math.clamp(shuffle.channels() * 3_000_000L, 64_000_000, 200_000_000);
     for (Plan.Task consumer : shuffle.consumers()) {
-      Peer node = nodeOf.apply(consumer.id());
-      long most = producers * (node.equals(here) ? 128L << 10 : 1L << 20);
-      var earned = new EarnedCredit((int) Math.min(most, MOST_EARNED_BYTES), period, clock::nanos);
       QueueLimit limit =
-          paced.test(node) && !shuffle.carriesATable()
-              ? new QueueLimit(producers, shuffle.channels(), queuesInARow, caution, clock::nanos)
+          paced.test(nodeOf.apply(consumer.id())) && !shuffle.carriesATable()
+              ? new QueueLimit(0, shuffle.channels(), queuesInARow, caution, clock::nanos)
               : null;
-      accounts.add(new CreditAccount(node, consumer.id(), window, earned, limit));
+      accounts.add(new CreditAccount(consumer, new EarnedCredit(0, period, clock::nanos), limit));
+    }
+    setTerms(destinations.newest());
+  }
+
+  private Destinations destinations(IntFunction<Peer> nodeOf) {
+    List<Peer> nodes = shuffle.consumers().stream().map(it -> nodeOf.apply(it.id())).toList();
+    long producers =
+        shuffle.producers().stream().filter(it -> nodeOf.apply(it.id()).equals(here)).count();
+    return new Destinations(nodes, nodes.stream().distinct().toList(), (int) producers);
+  }
+
+  private void setTerms(Destinations to) {
+    int window =
+        Credit.room(shuffle.producers().size(), to.producers)
+            * Credit.window(to.producers, shuffle.channels());
+    for (int consumer = 0; consumer < accounts.size(); consumer++) {
+      long most = to.producers * (to.ofConsumer.get(consumer).equals(here) ? 128L << 10 : 1L << 20);
+      accounts.get(consumer).terms(to.producers, window, (int) Math.min(most, MOST_EARNED_BYTES));
     }
   }
 
-  int batchBytes(int consumer) {
-    return accounts.get(consumer).batchBytes(producers);
+  /**
+   * Says where tasks are from an epoch on, before any producer here has sent the barrier before it.
+   *
+   * @param roomOn by node, how many bytes may wait for each task that moves there
+   */
+  void place(long epoch, IntFunction<Peer> nodeOf, ToLongFunction<Peer> roomOn) {
+    Destinations before = destinations.newest();
+    Destinations after = destinations(nodeOf);
+    for (int consumer = 0; consumer < accounts.size(); consumer++) {
+      Peer node = after.ofConsumer.get(consumer);
+      if (before.producers == 0) {
+        accounts.get(consumer).reopen(epoch);
+      } else if (!node.equals(before.ofConsumer.get(consumer))) {
+        long share = roomOn.applyAsLong(node) * after.producers / shuffle.channels();
+        accounts.get(consumer).consumerMoves(epoch, share);
+      }
+    }
+    if (after.producers > 0) {
+      setTerms(after);
+    }
+    destinations.change(epoch, after);
   }
 
-  Outlet open(int producer, Runnable wake) {
-    var outlet = new Outlet(this, producer, wake);
+  Peer nodeOf(int consumer, long epoch) {
+    return destinations.at(epoch).ofConsumer.get(consumer);
+  }
+
+  int batchBytes(int consumer, long epoch) {
+    return accounts.get(consumer).batchBytes(destinations.at(epoch).producers);
+  }
+
+  Outlet open(int producer, long epoch, Runnable wake) {
+    var outlet = new Outlet(this, producer, epoch, wake);
     outlets.add(outlet);
     return outlet;
   }
 
-  void announce(int producer, long watermark, @Nullable Barrier barrier) {
+  void close(Outlet outlet) {
+    outlets.remove(outlet);
+  }
+
+  /** A node that has consumers only after a barrier hears each producer first with that barrier. */
+  void announce(int producer, long epoch, long watermark, @Nullable Barrier barrier) {
+    List<Peer> nodes = destinations.at(epoch).nodes;
+    if (barrier != null && barrier.moves()) {
+      List<Peer> next = destinations.at(epoch + 1).nodes;
+      nodes = Stream.concat(nodes.stream(), next.stream()).distinct().toList();
+    }
     for (Peer node : nodes) {
       node.announce(shuffle.number(), producer, watermark, barrier);
     }
@@ -78,7 +136,7 @@ final class SendingEnd {
 
   /** Must come after a producer's last batch of an epoch, and before its barrier. */
   void endEpoch(long epoch) {
-    if (ended.merge(epoch, 1, Integer::sum) == producers) {
+    if (ended.merge(epoch, 1, Integer::sum) == destinations.at(epoch).producers) {
       ended.remove(epoch);
       accounts.forEach(CreditAccount::endEpoch);
     }
@@ -92,7 +150,7 @@ final class SendingEnd {
       accounts.get(consumer).overlap(bytes * 1_000_000L);
       return;
     }
-    boolean rose = consumersWatermark.getAndAccumulate(watermark, Math::max) < watermark;
+    boolean rose = raiseConsumersWatermark(watermark);
     accounts.get(consumer).grant(bytes);
     for (Outlet outlet : outlets) {
       outlet.granted(rose);
@@ -102,6 +160,11 @@ final class SendingEnd {
   private void pause(int consumer, boolean pause) {
     var _ = pause ? pausing.add(consumer) : pausing.remove(consumer);
     outlets.forEach(Outlet::wake);
+  }
+
+  /** Returns whether that is news. */
+  boolean raiseConsumersWatermark(long watermark) {
+    return consumersWatermark.getAndAccumulate(watermark, Math::max) < watermark;
   }
 
   long consumersWatermark() {

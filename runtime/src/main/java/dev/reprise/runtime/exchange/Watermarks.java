@@ -4,6 +4,9 @@ import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Combines the watermarks of a task's channels into one that never falls: the lowest of those that
@@ -14,6 +17,22 @@ import java.util.BitSet;
  */
 final class Watermarks {
   private static final long GRACE_NANOS = Logic.GRACE_MILLIS * 1_000_000;
+
+  /**
+   * All that it has learnt, for a task that moves.
+   *
+   * @param owed by channel, for those that are idle
+   * @param graceLeftNanos {@link Long#MAX_VALUE} if there is no grace
+   */
+  record Learnt(
+      List<Long> byChannel,
+      Map<Integer, Long> owed,
+      List<Integer> awakeInEpoch,
+      long merged,
+      long highest,
+      long highestEnded,
+      long asked,
+      long graceLeftNanos) {}
 
   private final long[] byChannel;
   private final int[] groups;
@@ -71,6 +90,36 @@ final class Watermarks {
     this.merged = EndOfInput.plain(start);
     this.highest = EndOfInput.last(start);
     Arrays.fill(byChannel, merged);
+  }
+
+  Learnt learnt() {
+    return new Learnt(
+        Arrays.stream(byChannel).boxed().toList(),
+        idleChannels.stream().boxed().collect(Collectors.toMap(it -> it, it -> owed[it])),
+        awakeInEpoch.stream().boxed().toList(),
+        merged,
+        highest,
+        highestEnded,
+        asked,
+        graceLeft(clock.nanos()));
+  }
+
+  /** The time that the move took does not count towards a grace. */
+  void takeOver(Learnt learnt) {
+    Arrays.setAll(byChannel, learnt.byChannel::get);
+    learnt.owed.forEach((channel, time) -> {
+      idleChannels.set(channel);
+      owed[channel] = time;
+    });
+    learnt.awakeInEpoch.forEach(awakeInEpoch::set);
+    merged = learnt.merged;
+    highest = learnt.highest;
+    highestEnded = learnt.highestEnded;
+    asked = learnt.asked;
+    inGrace = learnt.graceLeftNanos != Long.MAX_VALUE;
+    wokeAt = inGrace ? clock.nanos() + learnt.graceLeftNanos - GRACE_NANOS : 0;
+    stale = false;
+    mergeAll();
   }
 
   /**

@@ -35,7 +35,7 @@ class InboxTest {
           Caution.NONE,
           () -> nanos / 1_000_000,
           (_, _) -> {});
-  private final Inbox inbox = node.inbox(PLAN.tasks().getLast(), 10, () -> {});
+  private final Inbox inbox = node.inbox(PLAN.tasks().getLast(), 0, 10, () -> {});
 
   private void add(int channel, int record, long watermark, boolean barrier) {
     node.deliver(2, channel, new Batch(new byte[] {(byte) record}, watermark, null));
@@ -160,7 +160,7 @@ class InboxTest {
 
   @Test
   void aProducerThatAsksIsAnsweredWithTheWatermark() {
-    Outlet outlet = node.outlets(PLAN.tasks().get(1), () -> {}).getFirst();
+    Outlet outlet = node.outlets(PLAN.tasks().get(1), 0, () -> {}).getFirst();
     outlet.say(20, 20, Idleness.AWAKE, null);
     drain();
     outlet.askForWatermark();

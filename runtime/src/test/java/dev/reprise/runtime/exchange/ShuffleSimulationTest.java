@@ -190,7 +190,7 @@ class ShuffleSimulationTest {
       boolean resting;
 
       Producer(NodeShuffles node, Plan.Task task) {
-        outlet = node.outlets(task, () -> woken = true).getFirst();
+        outlet = node.outlets(task, 0, () -> woken = true).getFirst();
         channel = task.id();
         actors.add(this::step);
       }
@@ -251,7 +251,7 @@ class ShuffleSimulationTest {
       boolean woken;
 
       Reader(NodeShuffles node, Plan.Task task) {
-        inbox = node.inbox(task, 0, () -> woken = true);
+        inbox = node.inbox(task, 0, 0, () -> woken = true);
         actors.add(this::step);
       }
 

@@ -56,9 +56,9 @@ class SlowConsumerTest {
               () -> nanos / MILLI,
               (_, _) -> {});
     }
-    inbox = nodes[1].inbox(plan.tasks().getLast(), 0, () -> {});
+    inbox = nodes[1].inbox(plan.tasks().getLast(), 0, 0, () -> {});
     outlets =
-        plan.tasks("in").stream().map(it -> nodes[0].outlets(it, () -> {}).getFirst()).toList();
+        plan.tasks("in").stream().map(it -> nodes[0].outlets(it, 0, () -> {}).getFirst()).toList();
   }
 
   /** Returns the most records that a barrier would have waited behind. */

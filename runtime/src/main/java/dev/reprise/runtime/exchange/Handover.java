@@ -1,0 +1,39 @@
+package dev.reprise.runtime.exchange;
+
+import dev.reprise.connect.source.SourceIntake;
+import dev.reprise.engine.task.IdleWatermark;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a task which moves knows beyond its snapshot. With it, the task's neighbours and its
+ * logs go on as if it had only paused. It is never stored, since a restart begins all tasks afresh.
+ *
+ * @param barrier the one at which it left
+ * @param events how many it has handled in the attempt
+ * @param outlets in the order of its routes
+ * @param keyed null for a source
+ * @param source null for a keyed task
+ */
+public record Handover(
+    Barrier barrier,
+    long watermark,
+    long emittedWatermark,
+    long events,
+    List<Outlet.Said> outlets,
+    @Nullable OfKeyed keyed,
+    @Nullable OfSource source) {
+  /** What a keyed task has heard, and whether it stamps its results. */
+  public record OfKeyed(Inbox.Heard heard, boolean stamping) {}
+
+  /**
+   * How a source's partitions stand in time.
+   *
+   * @param barriersWanted how many of the next barriers it is to ask for
+   */
+  public record OfSource(
+      SourceIntake.Unsaved partitions,
+      long lastWatermark,
+      IdleWatermark.Remembered onceIdle,
+      int barriersWanted) {}
+}
