@@ -24,6 +24,13 @@
     </dependency>
     <dependency>
       <groupId>dev.reprise</groupId>
+      <artifactId>reprise-runtime</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
       <artifactId>reprise-fixtures</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

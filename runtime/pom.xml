@@ -22,4 +22,27 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- The tests of incident and history record on nodes among which tasks move. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>dev/reprise/runtime/MovingCluster.class</include>
+                <include>dev/reprise/runtime/MovingTasks*.class</include>
+                <include>dev/reprise/runtime/SlowWire*.class</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

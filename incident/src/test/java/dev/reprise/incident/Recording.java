@@ -23,6 +23,7 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.HeldClock;
 import dev.reprise.runtime.Impatience;
+import dev.reprise.runtime.MovingCluster;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Quiescence;
 import dev.reprise.runtime.Report;
@@ -47,6 +48,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,14 +79,16 @@ public final class Recording implements AutoCloseable {
   public static final Set<String> ALL = Set.of("in", "ledger", "branches", "turnover");
   public static final long EPOCH_MILLIS = 3_600_000;
   private static final int PARTITIONS = 3;
+  private static final Worker.Limits LIMITS = new Worker.Limits(256 << 20, 64 << 20, 64 << 20, 0);
 
   public final Store store = new MemoryStore();
   public final Manifest manifest = new Manifest(store, NAME);
   public final Path dir;
   public History history = History.EMPTY;
 
-  private final Worker worker =
-      new Worker(store, null, new Worker.Limits(256 << 20, 64 << 20, 64 << 20, 0));
+  private final Worker worker = new Worker(store, null, LIMITS);
+  private final List<PipelineCode> nodesCode = new ArrayList<>();
+  private @Nullable MovingCluster cluster;
   private final Random random;
   private PipelineCode code;
   private Submission submission;
@@ -108,6 +112,24 @@ public final class Recording implements AutoCloseable {
       Files.createFile(partition(partition));
     }
     use(definition, Map.of());
+    if (MovingCluster.askedFor() != null) {
+      moving(MovingCluster.askedFor());
+    }
+  }
+
+  /** Has the attempts from now on run on three nodes, and move tasks at every barrier. */
+  public Recording moving(long seed) {
+    cluster = cluster != null ? cluster : new MovingCluster(worker, store, LIMITS, seed);
+    return this;
+  }
+
+  private PipelineCode codeOfANode() {
+    try {
+      nodesCode.add(code.again());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return nodesCode.getLast();
   }
 
   /** Gives these to the code that is next {@linkplain #use used}. */
@@ -244,7 +266,10 @@ public final class Recording implements AutoCloseable {
             captured,
             restored,
             0);
-    deployment = worker.deploy(assignment, code, null, reports::add);
+    deployment =
+        cluster == null
+            ? worker.deploy(assignment, code, null, reports::add)
+            : cluster.deploy(assignment, this::codeOfANode, reports::add);
     deployment.start();
     return this;
   }
@@ -510,7 +535,13 @@ public final class Recording implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
     worker.close();
+    for (PipelineCode each : nodesCode) {
+      each.close();
+    }
     code.close();
   }
 

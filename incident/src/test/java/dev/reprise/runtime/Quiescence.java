@@ -15,7 +15,7 @@ public final class Quiescence {
     List<List<Long>> before;
     do {
       before = progress(deployment);
-      for (TaskRunner runner : ((RunningTasks) deployment).runners()) {
+      for (TaskRunner runner : runners(deployment)) {
         // The first rest may end a step that began before the task's input came.
         long rested = runner.rests.get() + 2;
         while (runner.rests.get() < rested && !failed.getAsBoolean()) {
@@ -23,7 +23,14 @@ public final class Quiescence {
           Thread.sleep(0, 200_000);
         }
       }
-    } while (!before.equals(progress(deployment)));
+    } while (!before.equals(progress(deployment))
+        || (deployment instanceof MovingTasks it && !it.isStill() && !failed.getAsBoolean()));
+  }
+
+  private static List<TaskRunner> runners(Deployment deployment) {
+    return deployment instanceof MovingTasks it
+        ? it.runners().toList()
+        : ((RunningTasks) deployment).runners();
   }
 
   private static List<List<Long>> progress(Deployment deployment) {

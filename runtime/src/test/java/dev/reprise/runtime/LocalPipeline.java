@@ -49,6 +49,8 @@ final class LocalPipeline implements AutoCloseable {
   Interlude onceInjected = () -> {};
 
   final Worker worker;
+  private final Worker.Limits limits;
+  private MovingCluster cluster;
   private final PipelineDefinition definition;
   private BlockingQueue<Report> reports;
   private Deployment deployment;
@@ -72,6 +74,21 @@ final class LocalPipeline implements AutoCloseable {
     this.input = input;
     this.store = store;
     this.worker = new Worker(store, null, limits);
+    this.limits = limits;
+    if (MovingCluster.askedFor() != null) {
+      moving(MovingCluster.askedFor());
+    }
+  }
+
+  /** Has the attempts from now on run on three nodes, and move tasks at every barrier. */
+  LocalPipeline moving(long seed) {
+    cluster = cluster != null ? cluster : new MovingCluster(worker, store, limits, seed);
+    return this;
+  }
+
+  /** The attempt, if it is {@link #moving}. */
+  MovingTasks moves() {
+    return (MovingTasks) deployment;
   }
 
   /** Starts an attempt from the last commit, ending the one before. */
@@ -97,7 +114,10 @@ final class LocalPipeline implements AutoCloseable {
     var assignment =
         new Assignment(
             submission, plan, ++attempt, epoch, snapshots, tasks, capture, null, committedAttempt);
-    deployment = worker.deploy(assignment, () -> definition, null, reports::add);
+    deployment =
+        cluster == null
+            ? worker.deploy(assignment, () -> definition, null, reports::add)
+            : cluster.deploy(assignment, () -> () -> definition, reports::add);
     deployment.start();
     return this;
   }
@@ -208,6 +228,9 @@ final class LocalPipeline implements AutoCloseable {
 
   @Override
   public void close() {
+    if (cluster != null) {
+      cluster.close();
+    }
     worker.close();
   }
 }

@@ -1,0 +1,79 @@
+package dev.reprise.runtime;
+
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Handover;
+import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.store.Json;
+import java.io.IOException;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One way between two nodes. It keeps its order, now and then stalls, and drops all once cut. */
+final class SlowWire implements Peer {
+  private interface Frame {
+    void giveTo(Peer node) throws IOException;
+  }
+
+  private final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
+  private final AtomicInteger underWay = new AtomicInteger();
+  private final Thread carrier;
+
+  SlowWire(Supplier<Peer> to, long seed, Consumer<Throwable> onFailure) {
+    var random = new Random(seed);
+    carrier =
+        Thread.startVirtualThread(() -> {
+          try {
+            while (true) {
+              Frame next = frames.take();
+              if (random.nextInt(40) == 0) {
+                Thread.sleep(random.nextInt(10));
+              }
+              next.giveTo(to.get());
+              underWay.decrementAndGet();
+            }
+          } catch (InterruptedException _) {
+            // It has been cut.
+          } catch (IOException | RuntimeException e) {
+            onFailure.accept(e);
+          }
+        });
+  }
+
+  private void add(Frame frame) {
+    underWay.incrementAndGet();
+    frames.add(frame);
+  }
+
+  boolean isEmpty() {
+    return underWay.get() == 0;
+  }
+
+  void cut() {
+    carrier.interrupt();
+  }
+
+  @Override
+  public void deliver(int task, int channel, Batch batch) {
+    add(node -> node.deliver(task, channel, batch));
+  }
+
+  @Override
+  public void announce(int shuffle, int producer, long watermark, Barrier barrier) {
+    add(node -> node.announce(shuffle, producer, watermark, barrier));
+  }
+
+  @Override
+  public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {
+    add(node -> node.grant(shuffle, consumer, bytes, consumerWatermark));
+  }
+
+  @Override
+  public void handOver(int task, Handover handover) {
+    add(node -> node.handOver(task, Json.parse(Json.bytes(handover), Handover.class)));
+  }
+}
