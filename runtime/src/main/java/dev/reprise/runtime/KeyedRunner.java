@@ -23,6 +23,7 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -117,7 +118,12 @@ final class KeyedRunner extends TaskRunner {
   Task open(Dataflow dataflow) {
     Plan plan = owner.assignment.plan();
     var from =
-        new TaskStart(owner.worker.state.store(), outset.written(), outset.snapshots(), plan, self);
+        new TaskStart(
+            owner.worker.state.store(),
+            outset.written(),
+            TaskSnapshot.seenBy(outset.snapshots(), Run.Reader.TASK),
+            plan,
+            self);
     Handover moved = outset.handover();
     List<HeldRecord> held = from.heldRecords();
     long watermark =
@@ -176,7 +182,8 @@ final class KeyedRunner extends TaskRunner {
             runs,
             owner.uploads,
             epoch -> owner.objectName(epoch, Layout.Kind.STATE),
-            owner.runPacks));
+            owner.runPacks,
+            StateSpec.Lag.of(owner.assignment.submission(), owner.assignment.level())));
   }
 
   @Override

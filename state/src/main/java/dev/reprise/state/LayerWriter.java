@@ -16,6 +16,7 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +142,7 @@ final class LayerWriter {
 
   /** Removes what was written after the first {@code kept} runs, once it has landed. */
   void abandon(int kept) {
-    var _ = durable().whenComplete((_, _) -> open.retire(runs.subList(kept, runs.size())));
+    var _ =
+        durable().whenComplete((_, _) -> open.retire(runs.subList(kept, runs.size()), Set.of()));
   }
 }

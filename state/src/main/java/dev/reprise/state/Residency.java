@@ -494,7 +494,13 @@ final class Residency {
     stack.close(() -> {});
     parking.park(
         new ParkedTables.Table(
-            range, lastSnapshot.resultNow(), account, table, wheel, isComplete(), indexes),
+            range,
+            Run.seenBy(lastSnapshot.resultNow(), Run.Reader.TASK),
+            account,
+            table,
+            wheel,
+            isComplete(),
+            indexes),
         uploads);
   }
 

@@ -45,7 +45,7 @@ public final class Runs {
         }
       }
     }
-    return all.stream()
+    return TaskSnapshot.seenBy(all, Run.Reader.TASK).stream()
         .map(task -> {
           BitSet own = groups.getOrDefault(task.operator(), new BitSet());
           return task.withRuns(
@@ -56,7 +56,10 @@ public final class Runs {
         .toList();
   }
 
-  /** The runs that a task starts from, whatever parallelism wrote them. Nothing is rewritten. */
+  /**
+   * The runs that a task starts from, whatever parallelism wrote them. Nothing is rewritten. They
+   * are those that captures keep, unless the snapshots are already as a task sees them.
+   */
   public static List<Run> forTask(
       List<TaskSnapshot> ofOneOperator, int firstKeyGroup, int lastKeyGroup) {
     return within(ofOneOperator, run -> !run.alarms() && !run.held(), firstKeyGroup, lastKeyGroup);
@@ -78,9 +81,9 @@ public final class Runs {
       List<TaskSnapshot> ofOneOperator, Predicate<Run> kind, int firstKeyGroup, int lastKeyGroup) {
     return ofOneOperator.stream()
         .flatMap(task -> task.runs().stream())
-        .filter(kind)
+        .filter(kind.and(run -> run.isReadBy(Run.Reader.CAPTURES)))
         .filter(run -> run.firstKeyGroup() <= lastKeyGroup && run.lastKeyGroup() >= firstKeyGroup)
-        .map(run -> run.within(firstKeyGroup, lastKeyGroup))
+        .map(run -> run.within(firstKeyGroup, lastKeyGroup).readBy(null))
         .toList();
   }
 }

@@ -1,7 +1,9 @@
 package dev.reprise.state;
 
 import dev.reprise.state.run.HashRange;
+import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.upload.EpochPacks;
 import dev.reprise.store.upload.Uploads;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param uploads must write to the engine's store, since spilled state is read back from there
  * @param nameInEpoch gives a fresh object name at each call, from any thread
  * @param packs what a barrier's small runs go to, or null to give each run its own object
+ * @param lag how far the runs that captures read may fall behind the task's merges
  */
 public record StateSpec(
     int keyGroups,
@@ -23,7 +26,39 @@ public record StateSpec(
     List<Run> runs,
     Uploads uploads,
     LongFunction<String> nameInEpoch,
-    @Nullable EpochPacks packs) {
+    @Nullable EpochPacks packs,
+    Lag lag) {
+
+  /** For how long captures may read a merge's inputs in place of its output. */
+  public record Lag(long millis) {
+    public static final Lag NONE = new Lag(0);
+
+    private static final int SINCE_LEVEL = 7;
+
+    /**
+     * The oldest capture keeps up to that much of earlier flushes, which no expiry frees. So it is
+     * a small part of the retention, and none where captures must keep to a budget.
+     */
+    public static Lag of(Submission submission, int level) {
+      Retention retention = submission.retention();
+      return level < SINCE_LEVEL
+              || submission.capture().isEmpty()
+              || retention.budgetBytes() != Retention.NO_BUDGET
+          ? NONE
+          : new Lag(retention.millis() / 8);
+    }
+  }
+
+  public StateSpec(
+      int keyGroups,
+      int firstKeyGroup,
+      int lastKeyGroup,
+      List<Run> runs,
+      Uploads uploads,
+      LongFunction<String> nameInEpoch,
+      @Nullable EpochPacks packs) {
+    this(keyGroups, firstKeyGroup, lastKeyGroup, runs, uploads, nameInEpoch, packs, Lag.NONE);
+  }
 
   public StateSpec(
       int keyGroups,

@@ -7,6 +7,7 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.SpentRuns;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,10 +16,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * the snapshots never returns to them.
  */
 final class Collector {
-  private static final int READ_AT_ONCE = 8;
-
   private final Store store;
   private final Manifest manifest;
   private final Executor threads;
@@ -90,19 +90,12 @@ final class Collector {
     findPinned(listing);
     List<Epoch> released = released(history, nowMillis);
     Set<String> superseded = new HashSet<>();
-    for (List<Epoch> some :
+    List<Epoch> due =
         released.stream()
             .filter(it -> it.number() <= history.published() || !collected.contains(it.number()))
-            .gather(Gatherers.windowFixed(READ_AT_ONCE))
-            .toList()) {
-      List<Set<String>> runsOfEach = Parallel.map(threads, some, this::runs);
-      for (int i = 0; i < some.size(); i++) {
-        // The snapshots that use a run are consecutive, so the nearest pinned ones speak for all.
-        Set<String> runs = runsOfEach.get(i);
-        runs.removeAll(pinnedRuns(pinned.lowerEntry(some.get(i).number())));
-        runs.removeAll(pinnedRuns(pinned.higherEntry(some.get(i).number())));
-        superseded.addAll(runs);
-      }
+            .toList();
+    for (List<Epoch> stretch : stretches(due)) {
+      superseded.addAll(onlyIn(stretch));
     }
     List<String> garbage = new ArrayList<>(superseded.stream().filter(listing::skips).toList());
     for (Store.Listed listed : manifest.ownOf(history, listing.read(store))) {
@@ -113,6 +106,61 @@ final class Collector {
     }
     Parallel.forEach(threads, garbage, store::delete);
     return released.stream().map(Epoch::number).toList();
+  }
+
+  /** Divides epochs that are in order wherever one is missing. */
+  private static List<List<Epoch>> stretches(List<Epoch> epochs) {
+    List<List<Epoch>> stretches = new ArrayList<>();
+    for (Epoch epoch : epochs) {
+      if (stretches.isEmpty() || stretches.getLast().getLast().number() != epoch.number() - 1) {
+        stretches.add(new ArrayList<>());
+      }
+      stretches.getLast().add(epoch);
+    }
+    return stretches;
+  }
+
+  /**
+   * The runs of some consecutive epochs that no pinned epoch has. The snapshots that use a run are
+   * consecutive, so the nearest pinned ones speak for all.
+   */
+  private Set<String> onlyIn(List<Epoch> stretch) throws IOException {
+    Epoch last = stretch.getLast();
+    Epoch next = pinned.get(last.number() + 1);
+    List<Epoch> walked = new ArrayList<>(stretch);
+    Set<String> runs = new HashSet<>();
+    if (next == null) {
+      runs.addAll(runs(last));
+      runs.removeAll(pinnedRuns(pinned.higherEntry(last.number())));
+    } else {
+      walked.add(next);
+    }
+    runs.addAll(manifest.departures(walked).all());
+    if (!runs.isEmpty()) {
+      runs.removeAll(pinnedRuns(pinned.lowerEntry(last.number())));
+    }
+    return runs;
+  }
+
+  /** Whether {@link #sweepSpent} must wait. A backup copies the runs that tasks read too. */
+  static boolean keepsSpent(History history, long now) {
+    return history.holds().stream().anyMatch(it -> it.backup() != null && now < it.untilMillis());
+  }
+
+  /**
+   * Deletes runs that only tasks read and that have left the snapshots, whatever is pinned. Any
+   * that left beside a collected epoch go with the last epoch that names them.
+   */
+  void sweepSpent(SpentRuns spent) throws IOException {
+    List<Epoch> epochs =
+        LongStream.rangeClosed(spent.firstEpoch() - 1, spent.lastEpoch())
+            .mapToObj(history::epoch)
+            .flatMap(Optional::stream)
+            .filter(it -> it.commitChange() != 0)
+            .toList();
+    for (List<Epoch> stretch : stretches(epochs)) {
+      Parallel.forEach(threads, List.copyOf(manifest.departures(stretch).spent()), store::delete);
+    }
   }
 
   static boolean pins(History history, Epoch epoch, long now) {

@@ -11,6 +11,7 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.SpentRuns;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -125,8 +126,9 @@ final class Housekeeper {
     List<Long> collected = sweeper.unrecorded(base);
     boolean oldCrash =
         base.ended() && base.crashes().stream().anyMatch(crash -> !base.retains(crash, now));
-    if (!collected.isEmpty() || oldCrash) {
-      draft.add(new Entry.Collected(collected));
+    SpentRuns spent = sweeper.unrecordedSpent(base);
+    if (!collected.isEmpty() || oldCrash || spent != null) {
+      draft.add(new Entry.Collected(collected, spent));
     }
   }
 

@@ -16,6 +16,7 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.PublishedFile;
+import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.VersionedJson;
 import java.util.ArrayList;
@@ -35,7 +36,12 @@ import java.util.function.BiConsumer;
 final class Ledger {
   /** A committed epoch, and the names of the objects that it refers to. */
   static final class Committed {
+    /** Those that captures read. */
     final Set<String> runs = new HashSet<>();
+
+    /** Those, and the ones that only tasks read. */
+    final Set<String> allRuns = new HashSet<>();
+
     final List<StoredObject> pieces = new ArrayList<>();
     final Set<String> staged = new HashSet<>();
     final Set<String> logs = new HashSet<>();
@@ -50,6 +56,7 @@ final class Ledger {
     Committed copy() {
       var copy = new Committed();
       copy.runs.addAll(runs);
+      copy.allRuns.addAll(allRuns);
       copy.pieces.addAll(pieces);
       copy.staged.addAll(staged);
       copy.logs.addAll(logs);
@@ -279,7 +286,7 @@ final class Ledger {
         "staged output stays until it is published",
         name);
     if (!now.ended() && !epochs.isEmpty()) {
-      check(!epochs.getLast().runs.contains(name), "the newest snapshot is whole", name);
+      check(!epochs.getLast().allRuns.contains(name), "the newest snapshot is whole", name);
     }
     check(
         now.crashes().stream().noneMatch(crash -> crash.evidence().name().equals(name)),
@@ -523,7 +530,8 @@ final class Ledger {
     Map<StoredObject, String> names = new HashMap<>();
     for (TaskSnapshot task : commit.snapshots()) {
       task.runs()
-          .forEach(run -> epoch.runs.add(durable(run.object(), "committed state is durable")));
+          .forEach(run -> epoch.allRuns.add(durable(run.object(), "committed state is durable")));
+      task.seenBy(Run.Reader.CAPTURES).runs().forEach(run -> epoch.runs.add(run.object().name()));
       for (int part = 0; part < task.staged().size(); part++) {
         epoch.staged.add(durable(task.staged().get(part).object(), "committed output is durable"));
         String file = Layout.published(pipeline, brief, task, part);

@@ -6,6 +6,7 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -30,7 +31,8 @@ final class Versions {
   /** Copies them to the pipeline of that name. */
   static Request.Origin copy(World world, History then, String name, String id) {
     Map<StoredObject, StoredObject> copies = new HashMap<>();
-    for (StoredObject run : TaskSnapshot.runs(then.snapshots())) {
+    List<TaskSnapshot> lasting = TaskSnapshot.seenBy(then.snapshots(), Run.Reader.CAPTURES);
+    for (StoredObject run : TaskSnapshot.runs(lasting)) {
       String copy = Layout.data(name, 0, 0, Layout.Kind.STATE, id + "-" + copies.size());
       try {
         if (!world.shared.has(run.name())) {
@@ -45,7 +47,7 @@ final class Versions {
     return new Request.Origin(
         "epoch " + then.lastEpoch(),
         then.committed().plan(),
-        then.snapshots().stream().map(task -> task.carriedOver(copies::get)).toList());
+        lasting.stream().map(task -> task.carriedOver(copies::get)).toList());
   }
 
   /** Gives the output another place, asking until that is done or no output is left. */

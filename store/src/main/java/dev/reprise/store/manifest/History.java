@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedAmendments by epoch, for those of {@code epochs} that have one; null if none has
  * @param moves null until a task has moved within an attempt
  * @param seatsBeforeMove those that the last of {@code moves} replaced
+ * @param spent null if all such runs are known to be deleted
  */
 public record History(
     long change,
@@ -78,7 +79,8 @@ public record History(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> storedTakeovers,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Amendment> storedAmendments,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MoveCounts moves,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Seats seatsBeforeMove) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Seats seatsBeforeMove,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SpentRuns spent) {
 
   public History {
     epochs = EpochTable.from(epochs);
@@ -124,6 +126,7 @@ public record History(
           false,
           0,
           0,
+          null,
           null,
           null,
           null,

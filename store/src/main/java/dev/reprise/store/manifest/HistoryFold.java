@@ -1,6 +1,5 @@
 package dev.reprise.store.manifest;
 
-import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch.Status;
 import dev.reprise.store.manifest.History.State;
 import java.util.ArrayList;
@@ -8,7 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -59,6 +57,7 @@ final class HistoryFold {
   private long switches;
   private Setbacks setbacks;
   private Pedigree pedigree;
+  private @Nullable SpentRuns spent;
 
   HistoryFold(History base) {
     versions = new ArrayList<>(base.versions());
@@ -91,6 +90,7 @@ final class HistoryFold {
     switches = base.switches();
     setbacks = base.setbacks();
     pedigree = base.pedigree();
+    spent = base.spent();
   }
 
   HistoryFold apply(Change next) {
@@ -157,7 +157,8 @@ final class HistoryFold {
         takeovers.isEmpty() ? null : List.copyOf(takeovers),
         amendments.isEmpty() ? null : Collections.unmodifiableMap(new TreeMap<>(amendments)),
         moves,
-        seatsBeforeMove);
+        seatsBeforeMove,
+        spent);
   }
 
   private void apply(Entry entry, long now) {
@@ -275,7 +276,10 @@ final class HistoryFold {
         }
         setbacks = setbacks.without(time -> from <= time && time <= to);
       }
-      case Entry.Collected collected -> collect(collected.epochs());
+      case Entry.Collected collected -> {
+        collect(collected.epochs());
+        spent = spent == null ? null : spent.less(collected.spent());
+      }
     }
   }
 
@@ -311,7 +315,8 @@ final class HistoryFold {
     List<TaskSnapshot> closing = committed.snapshotsAfter(snapshots);
     long earlier = committed.keptRuns() == null ? 0 : history().changesSinceWholeRuns();
     require(earlier <= Epoch.MOST_EARLIER_CHANGES, "keeps runs from too long ago");
-    Set<StoredObject> runs = TaskSnapshot.runs(closing);
+    Turnover.Bytes runs = Turnover.between(snapshots, closing).bytes();
+    spent = SpentRuns.plus(spent, committed.epoch(), runs.spent());
     var sizes =
         new Epoch.Sizes(
             closing.stream().mapToLong(TaskSnapshot::events).sum(),
@@ -320,11 +325,8 @@ final class HistoryFold {
                 .flatMap(snapshot -> snapshot.staged().stream())
                 .mapToLong(part -> part.object().length())
                 .sum(),
-            runs.stream().mapToLong(StoredObject::length).sum(),
-            TaskSnapshot.runs(snapshots).stream()
-                .filter(run -> !runs.contains(run))
-                .mapToLong(StoredObject::length)
-                .sum());
+            runs.state(),
+            runs.superseded());
     lastEpoch = committed.epoch();
     long read = History.recordsRead(history().version(attempt).plan(), closing);
     departedRecords += History.linesOf(snapshots) + read - History.linesOf(closing);
@@ -437,6 +439,7 @@ final class HistoryFold {
     seats = seatsBeforeMove = null;
     moves = null;
     scaling = null;
+    spent = null;
     deliveries = null;
     lastEpoch = published = lateRecords = departedRecords = endMillis = switches = 0;
     replacedAttempt = attempt;

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class Manifest {
   private static final int FIRST_CHANGES = 9;
 
   private static final int LISTINGS = 3;
+  private static final int COMMITS_AT_ONCE = 8;
 
   private final Store store;
   private final String pipeline;
@@ -132,11 +134,7 @@ public final class Manifest {
             throw gone(epoch);
           }
           wholeOf = committed.epoch();
-          try {
-            whole = committed.snapshotsAfter(whole);
-          } catch (IllegalStateException e) {
-            throw damaged(e);
-          }
+          whole = snapshotsAfter(committed, whole);
           if (committed.epoch() == epoch.number() && committed.attempt() == epoch.attempt()) {
             return whole;
           }
@@ -144,6 +142,49 @@ public final class Manifest {
       }
     }
     throw gone(epoch);
+  }
+
+  /**
+   * What has left the snapshots between the first of some consecutive epochs and the last. It reads
+   * the whole lists of runs once, and then each commit.
+   *
+   * @throws NoSuchFileException if any has been collected
+   */
+  public Departures departures(List<Epoch> consecutive) throws IOException {
+    var found = new Departures(new HashSet<>(), new HashSet<>());
+    List<TaskSnapshot> before = null;
+    for (List<Epoch> some :
+        consecutive.stream().skip(1).gather(Gatherers.windowFixed(COMMITS_AT_ONCE)).toList()) {
+      before = before == null ? snapshots(consecutive.getFirst()) : before;
+      for (Entry.EpochCommitted commit : Parallel.map(executor, some, this::commit)) {
+        List<TaskSnapshot> after = snapshotsAfter(commit, before);
+        Departures more = Turnover.between(before, after).departures();
+        found.all().addAll(more.all());
+        found.spent().addAll(more.spent());
+        before = after;
+      }
+    }
+    return found;
+  }
+
+  private Entry.EpochCommitted commit(Epoch epoch) throws IOException {
+    for (Entry entry : entries(epoch.commitChange(), epoch)) {
+      if (entry instanceof Entry.EpochCommitted committed
+          && committed.epoch() == epoch.number()
+          && committed.attempt() == epoch.attempt()) {
+        return committed;
+      }
+    }
+    throw gone(epoch);
+  }
+
+  private List<TaskSnapshot> snapshotsAfter(Entry.EpochCommitted commit, List<TaskSnapshot> before)
+      throws Damaged {
+    try {
+      return commit.snapshotsAfter(before);
+    } catch (IllegalStateException e) {
+      throw damaged(e);
+    }
   }
 
   /** A change between two commits may have been trimmed before the second was written. */
