@@ -98,3 +98,19 @@ The first is owed the records once, and the second twice. How soon the deletion 
 
 Where the answer is unknown the default, `repeats=ask`, asks. `repeats=new` is the owner's answer to that very question, so a feed that renames objects must not give it.
 One part can be told, because no cleaner may delete an object before its commit. [That now stops the input.](bugs/early-s3-rename-doubles-a-declared-feed.md) A task knows only its barriers, so a rename between the barrier and its commit counts as a later one.
+
+## Changes in a folder that nothing orders
+
+A model that had not written the temporal join checked this. **Part of it was [a bug](bugs/files-names-overrule-the-log.md),** since a change may have a place in the log. The rest is a limit.
+
+Take a key's creation and its deletion in two files, with equal times or none, and no places. The same two files come from a row that was created and then deleted, and from an older row that was deleted and then created again. No reader can be right for both. The files' names are the only order left, and the manual says that they decide. Stopping instead would refuse every folder whose changes have no times and whose names do sort.
+
+Changes of different keys with one `ts_ms` may also be read in either order. That can move an undated deletion to the event time of a change that was sent in the same millisecond. Its true time is unknown in any case, so this stays within [the definition](times-in-a-temporal-join.md).
+
+## A top-N that release 0.6.0 stored
+
+Three of 30 random scripts [differed from a run without expiry](sql-expiry.md) after an upgrade from 0.6.0. A model that had not written expiry read both releases' code and manuals, and did not run those scripts again. **The cause that was reported breaks no promise.**
+
+The manual of 0.6.0 says that a top-N is renewed by "a row that is kept". A row that only equals one in a full top is not kept, so its key may expire and start anew, and a row is then given twice. The random test assumes the present rule, by which an equal row renews too. So a run without expiry is the wrong measure for the time before the upgrade.
+
+Nor can the upgrade mend it. Release 0.6.0 stored nothing for such a row, so a key that had one looks like a key that had none, and a key that has expired is gone. One more lifetime for every stored top would save only the keys that have not yet expired, and would keep idle keys past the time that was promised for them. The manual now says that a stored top keeps its deadline.

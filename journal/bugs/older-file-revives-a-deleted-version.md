@@ -10,4 +10,4 @@
 
 **Why it stops.** A deletion's time depends on every change that was sent before it. The watermark is on another clock, and so never says that those have all been read. Only a folder that ends could be sorted first, by holding all of it in state. Keeping the deletion until its row comes would mend this case, but leave it misdated.
 
-**What it does not see.** Changes with no `ts_ms` or with the same one, and two versions of a key with one event time, still go by their files' names.
+**What it did not see** were [ties](files-names-overrule-the-log.md).

@@ -39,6 +39,10 @@ class FolderChangesModelTest {
   private final Map<String, List<Message>> files = new TreeMap<>();
   private final List<Integer> fileNames = new ArrayList<>();
   private int written;
+  private boolean snapshots = true;
+
+  /** What orders the changes, with {@code %d} for a number that grows. */
+  private String order = "\"ts_ms\":%d";
 
   @ParameterizedTest
   @CsvSource({
@@ -90,6 +94,14 @@ class FolderChangesModelTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"FLAT, 7", "FLAT, null", "BY_REGION, 7", "BY_REGION, null"})
+  void placesInTheLogOrderChangesThatTimesDoNot(Layout layout, String time) {
+    order = "\"ts_ms\":" + time + ",\"source\":{\"lsn\":%d}";
+    snapshots = false;
+    theTableEndsAsItsHistoryDoes(layout, 2, "v");
+  }
+
   /** Each step has files of its own. Returns the row that is left. */
   private @Nullable Row writeHistory(int id, Layout layout, Random random) {
     Function<Integer, Row> fresh =
@@ -101,7 +113,7 @@ class FolderChangesModelTest {
                   case BY_DATE -> step * FOLDERS / STEPS;
                   case BY_REGION -> random.nextInt(FOLDERS);
                 });
-    Row row = random.nextBoolean() ? fresh.apply(0) : null;
+    Row row = snapshots && random.nextBoolean() ? fresh.apply(0) : null;
     // By date, the history may have begun before the table did.
     if (row != null && (layout != Layout.BY_DATE || random.nextBoolean())) {
       write(0, row.folder, change(id, "r", null, row, random.nextBoolean() ? 0L : null));
@@ -145,11 +157,11 @@ class FolderChangesModelTest {
         .add(new Message(null, change.getBytes(UTF_8), List.of(header), 0));
   }
 
-  private static String change(
+  private String change(
       int id, String op, @Nullable Row before, @Nullable Row after, @Nullable Long time) {
     Function<@Nullable Row, String> json =
         row -> row == null ? "null" : "{\"id\":%d,\"v\":%d}".formatted(id, row.v);
-    return "{\"op\":\"%s\",\"before\":%s,\"after\":%s,\"ts_ms\":%s}"
-        .formatted(op, json.apply(before), json.apply(after), time);
+    return "{\"op\":\"%s\",\"before\":%s,\"after\":%s,%s}"
+        .formatted(op, json.apply(before), json.apply(after), order.formatted(time));
   }
 }

@@ -169,6 +169,70 @@ class TemporalJoinsModelTest {
     }
   }
 
+  /**
+   * Each file has one change of a key: its kind, and its place in the history. The last in the
+   * history has the rate 2, or deletes the key.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "c1 d2, ts, null",
+    "d2 c1, ts, stops",
+    "c1 c2, ts, 2",
+    "c2 c1, ts, stops",
+    "c2 c1 c2, ts, 2",
+    "c1 d2, made, null",
+    "d2 c1, made, stops",
+    "c2 c1, made, stops"
+  })
+  void filesNamesNeverOverruleWhatAKeysChangesSayOfTheirOrder(String files, String time, String v) {
+    SqlScript script =
+        SqlScript.of(
+            """
+            CREATE TABLE orders (k INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts)
+              WITH ('connector' = 'url', 'url' = 'own://orders', 'format' = 'json');
+            CREATE TABLE rates (v INT, k INT PRIMARY KEY NOT ENFORCED, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3),
+                made TIMESTAMP_LTZ(3) METADATA FROM 'source.timestamp', WATERMARK FOR %1$s AS %1$s)
+              WITH ('connector' = 'filesystem', 'path' = 'rates', 'format' = 'debezium-json');
+            SELECT r.v FROM orders o LEFT JOIN rates FOR SYSTEM_TIME AS OF o.ts r ON o.k = r.k
+            """
+                .formatted(time));
+    for (String order :
+        List.of(
+            "'ts_ms':2%d,'source':{'ts_ms':10}",
+            "'ts_ms':20,'source':{'ts_ms':10,'lsn':%d}",
+            "'ts_ms':2%d,'source':{'ts_ms':10,'lsn':'1:7::0'}",
+            "'source':{'ts_ms':10,'file':'mysql-bin.00000%d','pos':4}")) {
+      Supplier<List<String>> results =
+          () -> {
+            try (var test = TestPipeline.of(script).partitions("rates", 3)) {
+              test.sendLines("orders", "{\"k\":1,\"ms\":50}");
+              int file = 0;
+              for (String change : files.split(" ", -1)) {
+                int place = change.charAt(1) - '0';
+                String line =
+                    "{'op':'%c','%s':%s,%s}"
+                        .formatted(
+                            change.charAt(0),
+                            change.startsWith("d") ? "before" : "after",
+                            json(1, new Rate(place, 10)),
+                            order.formatted(place))
+                        .replace('\'', '"');
+                if (file == 1) {
+                  line = "{\"schema\":{\"type\":\"struct\"},\"payload\":" + line + "}";
+                }
+                test.send("rates", file++, List.of(Message.of(line.getBytes(UTF_8)))).run();
+              }
+              return test.finish().lines("result");
+            }
+          };
+      if (v.equals("stops")) {
+        assertThatThrownBy(results::get, order).hasStackTraceContaining("do not sort by time");
+      } else {
+        assertThat(results.get()).as(order).containsExactly("+I[" + v + "]");
+      }
+    }
+  }
+
   @Test
   void theNewestRowWaitsOnlyWhileAVersionOfItsTimeCanCome() {
     String created = "{\"op\":\"c\",\"after\":%s}";

@@ -4,6 +4,7 @@ import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
@@ -62,9 +63,9 @@ final class TemporalJoinTranslator {
     String name =
         t.operator(
             "join", "each key's latest version, and the rows that are ahead of the watermark");
-    if (dating != null) {
-      dating.requireFileOrder(t);
-    }
+    long lead = t.holdsWatermarkBack(table) ? 1 : 0;
+    String timing = "new TemporalJoins.Timing(%dL, %s)".formatted(lead, undated != null);
+    requireFileOrder(table, timing, dating != null, t);
     RowFlow right =
         dating == null
             ? all
@@ -87,7 +88,6 @@ final class TemporalJoinTranslator {
             .toList();
     long delay =
         Math.max(left.role(step.time()).delayMillis(), right.role(rightTime).delayMillis());
-    long lead = t.holdsWatermarkBack(table) ? 1 : 0;
     ResultRow result = sides.result(step.fields(), step.type(), false);
     String joined =
         "(a, b) -> { if (b == null || !(%s)) %s; return %s; }"
@@ -97,12 +97,11 @@ final class TemporalJoinTranslator {
                 result.inserted());
     return t.flow(
             result.type(),
-            "TemporalJoins.asOf(%s, %s, new TemporalJoins.Timing(%dL, %s), %s, %s, %s)"
+            "TemporalJoins.asOf(%s, %s, %s, %s, %s, %s)"
                 .formatted(
                     timed(sides.keyed(keys, true), left, step.time(), delay, false),
                     timed(sides.keyed(keys, false), right, rightTime, delay, dating != null),
-                    lead,
-                    undated != null,
+                    timing,
                     name,
                     result.token(),
                     joined))
@@ -110,6 +109,47 @@ final class TemporalJoinTranslator {
             left.withArrivals(
                 Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay + lead == 0))),
             null);
+  }
+
+  /** Stops the script if the order of a folder's files would misplace a change. */
+  private static void requireFileOrder(
+      PlanStep versions, String timing, boolean datesDeletions, Translation t) {
+    PlanStep.Scan scan = Calcs.scanBeneath(versions);
+    if (scan == null || !scan.table().ordersFilesByTime(t.settings())) {
+      return;
+    }
+    RowFlow changes = t.withOrigins(scan);
+    List<JavaValue> values = changes.row().values("r");
+    List<JavaValue> origin = values.subList(scan.fields().size(), values.size());
+    String table = JavaSource.quote(scan.table().name());
+    if (datesDeletions) {
+      t.statement(
+          "FileOrder.require(%s.keyBy(Long.class, r -> 0L), %s, %s, r -> %s, r -> %s)"
+              .formatted(
+                  changes,
+                  t.orderingOperator(
+                      "files",
+                      "check that deletions are read in order",
+                      "the times of the newest change and deletion"),
+                  table,
+                  origin.get(0),
+                  origin.get(1)));
+    }
+    t.statement(
+        "FileOrder.requireForEachKey(%s, %s, %s, %s, r -> new FileOrder.Sent(%s, %s, %s))"
+            .formatted(
+                RowKey.keyBy(
+                    changes,
+                    scan.table().primaryKey().stream().map(scan.columns()::indexOf).toList()),
+                timing,
+                t.orderingOperator(
+                    "order",
+                    "check that each key's changes are read in order",
+                    "when each key's latest changes were sent"),
+                table,
+                origin.get(0),
+                origin.get(1),
+                origin.get(3)));
   }
 
   /**

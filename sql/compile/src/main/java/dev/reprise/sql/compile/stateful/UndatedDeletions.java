@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
@@ -11,7 +10,6 @@ import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.apache.calcite.rex.RexCall;
 import org.jspecify.annotations.Nullable;
 
@@ -71,27 +69,6 @@ record UndatedDeletions(Table table, PlanStep versions) {
             row.token(),
             given.size() > values.size() ? "Boolean.TRUE.equals(" + given.getLast() + ")" : "true",
             row.create(values, "r.weight()"));
-  }
-
-  /** Stops the script if the order of a folder's files would misdate a deletion. */
-  void requireFileOrder(Translation t) {
-    if (!table.ordersFilesByTime(t.settings())) {
-      return;
-    }
-    PlanStep.Scan scan = Objects.requireNonNull(Calcs.scanBeneath(versions));
-    RowFlow changes = t.withOrigins(scan);
-    int file = scan.fields().size();
-    t.statement(
-        "FileOrder.require(%s.keyBy(Long.class, r -> 0L), %s, %s, r -> %s, r -> %s)"
-            .formatted(
-                changes,
-                t.orderingOperator(
-                    "files",
-                    "check that deletions are read in order",
-                    "the times of the newest change and deletion"),
-                JavaSource.quote(table.name()),
-                changes.row().get("r", file),
-                changes.row().get("r", file + 1)));
   }
 
   /** A folder's files are read as one, and CURRENT_WATERMARK takes rows out of the input's task. */

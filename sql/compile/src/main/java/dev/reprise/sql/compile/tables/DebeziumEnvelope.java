@@ -21,6 +21,12 @@ final class DebeziumEnvelope {
   private static final RelDataType SOURCE =
       TypeParser.parse("ROW<ts_ms BIGINT, db STRING, schema STRING, table STRING>");
 
+  /** Connectors differ in the types of a place in the log, so all are read as texts. */
+  private static final RelDataType PLACED_SOURCE =
+      TypeParser.parse(
+          "ROW<ts_ms BIGINT, db STRING, schema STRING, table STRING, lsn STRING, file STRING, pos"
+              + " STRING>");
+
   /** The fields that lead to each of Flink's and Flink CDC's metadata keys. */
   private static final Map<String, String> METADATA =
       Map.of(
@@ -55,11 +61,11 @@ final class DebeziumEnvelope {
     row = source.record(type);
   }
 
-  static DebeziumEnvelope toRead(WireRecord rows, boolean withMetadata) {
+  static DebeziumEnvelope toRead(WireRecord rows, boolean withMetadata, boolean withPlace) {
     List<Field> others = new ArrayList<>();
     if (withMetadata) {
       others.add(new Field("ts_ms", SqlTypes.of(SqlTypeName.BIGINT)));
-      others.add(new Field("source", SOURCE));
+      others.add(new Field("source", withPlace ? PLACED_SOURCE : SOURCE));
     }
     if (rows.format instanceof JsonTableFormat) {
       // The parser refuses an object here, and so leaves Kafka Connect's wrapper to the mender,
@@ -112,6 +118,18 @@ final class DebeziumEnvelope {
     return JavaValue.nullable(
         "FolderChanges.time(%s, %s, %s)"
             .formatted(get(record, "op"), get(record, "ts_ms"), get(record, "source.ts_ms")),
+        SqlTypes.of(SqlTypeName.BIGINT));
+  }
+
+  /** The change's {@code LogPlace}, which must have been asked for. */
+  JavaValue place(String record) {
+    return JavaValue.nullable(
+        "LogPlace.of(%s, %s, %s, %s)"
+            .formatted(
+                get(record, "op"),
+                get(record, "source.lsn"),
+                get(record, "source.file"),
+                get(record, "source.pos")),
         SqlTypes.of(SqlTypeName.BIGINT));
   }
 

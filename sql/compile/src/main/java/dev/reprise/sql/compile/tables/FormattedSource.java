@@ -90,7 +90,9 @@ final class FormattedSource implements RecordSource {
     envelope =
         table.changes() == Table.Changes.RETRACTIONS
             ? DebeziumEnvelope.toRead(
-                rows, metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata) || needsOrder)
+                rows,
+                metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata) || needsOrder,
+                table.ordersFilesByTime(translation.settings()))
             : null;
     whole = keys != null || !inPath.isEmpty() || (kafka && !metadata.isEmpty());
   }
@@ -174,6 +176,11 @@ final class FormattedSource implements RecordSource {
   /** When the record's changes were sent, as {@code FolderChanges.Origin} has it. */
   JavaValue timeOfChange() {
     return Objects.requireNonNull(envelope).time(value());
+  }
+
+  /** Where the record's changes lay in the log. The table must order its files by time. */
+  JavaValue placeOfChange() {
+    return Objects.requireNonNull(envelope).place(value());
   }
 
   /**

@@ -140,23 +140,26 @@ public final class TableReader {
   }
 
   /**
-   * A folder's changes as upserts, with three more columns: the file, the time and the row of
-   * {@code FolderChanges.Origin}.
+   * A folder's changes as upserts, with four more columns: the file, the time, the row and the
+   * place of {@code FolderChanges.Origin}.
    */
   public RowFlow scanWithOrigins(PlanStep.Scan scan) {
     var source = (FormattedSource) records;
     JavaValue time = source.timeOfChange();
-    JavaValue file =
-        JavaValue.nullable(
-            table.ordersFilesByTime(translation.settings()) ? "CurrentPartition.id()" : "null",
-            time.type());
+    boolean byTime = table.ordersFilesByTime(translation.settings());
+    JavaValue file = JavaValue.nullable(byTime ? "CurrentPartition.id()" : "null", time.type());
+    JavaValue place = byTime ? source.placeOfChange() : JavaValue.nullable("null", time.type());
     return rows(
         scan,
         true,
-        Stream.of(Scripted.OPTIONAL_FIELD + "file", "change_time", Scripted.FINGERPRINT_FIELD)
+        Stream.of(
+                Scripted.OPTIONAL_FIELD + "file",
+                "change_time",
+                Scripted.FINGERPRINT_FIELD,
+                Scripted.OPTIONAL_FIELD + "place")
             .map(it -> new Field(it, time.type()))
             .toList(),
-        source.fingerprints(scan).stream().map(row -> List.of(file, time, row)).toList());
+        source.fingerprints(scan).stream().map(row -> List.of(file, time, row, place)).toList());
   }
 
   /** {@code addedValues} has the values of the {@code added} columns in each kind of change. */

@@ -17,11 +17,17 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
    * What orders a change.
    *
    * @param time when it was sent, or {@link FolderChanges#UNTIMED_SNAPSHOT}, or null for no time
+   * @param place its {@link LogPlace}, if it has one
    * @param retracts whether it updates or deletes a row
    * @param reprise_row a fingerprint of that row, or of a snapshot's. It is null if only the key is
    *     known. Its name is {@link Scripted#FINGERPRINT_FIELD}
    */
-  record Mark(@Nullable Long time, boolean retracts, boolean adds, @Nullable Long reprise_row) {
+  record Mark(
+      @Nullable Long time,
+      @Nullable Long place,
+      boolean retracts,
+      boolean adds,
+      @Nullable Long reprise_row) {
     /** Stands for a row that release 0.6.0 read, and so did not fingerprint. */
     static final long UNRECORDED = 1;
 
@@ -43,7 +49,7 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
     }
 
     boolean isBefore(Mark other) {
-      return isTimed() && other.isTimed() && millis() < other.millis();
+      return LogPlace.isBefore(time, place, other.time, other.place);
     }
 
     long millis() {
@@ -68,15 +74,17 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
     return new ChangeRun<>(folder, start, end.last, end.change);
   }
 
-  /** Times decide, and then the order of {@code runs}, which is that of their paths. */
+  /**
+   * Times decide, then places in the log, and then the order of {@code runs}, which is that of
+   * their paths.
+   */
   static <C> Verdict<C> decide(List<ChangeRun<C>> runs) {
     if (runs.size() == 1) {
       return new Verdict<>(runs.getFirst(), false);
     }
-    long newest = newest(runs);
     Verdict<C> verdict = null;
     for (ChangeRun<C> run : runs) {
-      if (run.last.isTimed() && run.last.millis() < newest) {
+      if (run.isPassedByAny(runs)) {
         continue;
       }
       if (verdict == null) {
@@ -125,6 +133,7 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
         || (last.isTimed() && !earlier.last.isTimed())
         || (first.retracts
             && Objects.equals(first.time, last.time)
+            && Objects.equals(first.place, last.place)
             && runs.stream().filter(it -> it.folder.equals(folder)).count() == 1)
         || (first.isSnapshot() && !last.isTimed());
   }
@@ -140,7 +149,6 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
     }
     List<ChangeRun<C>> closed = new ArrayList<>(runs);
     closed.remove(open);
-    long newest = newest(closed);
     long oldest = oldest(closed);
     List<ChangeRun<C>> kept = new ArrayList<>();
     int snapshots = 0;
@@ -155,7 +163,7 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
       overridden |= untimedEnd && !run.last.isSnapshot();
       snapshots += run.hasSnapshot() ? 1 : 0;
       if ((run.hasSnapshot() ? snapshots <= 2 : untimedEnd)
-          || (run.last.isTimed() && run.last.millis() == newest)
+          || ((run.last.isTimed() || run.last.place != null) && !run.isPassedByAny(closed))
           || (run.first.isTimed() && run.first.millis() == oldest)) {
         kept.addFirst(run);
       }
@@ -171,13 +179,10 @@ record ChangeRun<C>(List<?> folder, Mark first, Mark last, C change) {
     return first.isSnapshot() && last.isSnapshot();
   }
 
-  private static long newest(List<? extends ChangeRun<?>> runs) {
+  /** An untimed change passes no timed one, so that some run is always left. */
+  private boolean isPassedByAny(List<ChangeRun<C>> runs) {
     return runs.stream()
-        .map(ChangeRun::last)
-        .filter(Mark::isTimed)
-        .mapToLong(Mark::millis)
-        .max()
-        .orElse(0);
+        .anyMatch(it -> (it.last.isTimed() || !last.isTimed()) && last.isBefore(it.last));
   }
 
   private static long oldest(List<? extends ChangeRun<?>> runs) {

@@ -44,9 +44,14 @@ public final class FolderChanges<C extends Weighted<C>> {
    *     it is not known
    * @param time when it was sent, as {@link #time} gives that
    * @param row the {@link #fingerprint} of the row that it retracts, or that a snapshot has
+   * @param place its {@link LogPlace}
    */
   public record Origin(
-      List<?> folder, @Nullable Long file, @Nullable Long time, @Nullable Long row) {}
+      List<?> folder,
+      @Nullable Long file,
+      @Nullable Long time,
+      @Nullable Long row,
+      @Nullable Long place) {}
 
   /** A run's first change, and whether the run's last is the key's value. */
   record Start(Mark first, boolean decides) {}
@@ -179,7 +184,8 @@ public final class FolderChanges<C extends Weighted<C>> {
     boolean snapshot = time != null && time <= 0; // Release 0.6.0 kept a time of 0 as it came.
     Long row = snapshot && from.row() == null ? Long.valueOf(Mark.UNRECORDED) : from.row();
     boolean updates = row != null && !snapshot;
-    return new Mark(time, !adds || updates, adds, row == null || row == ONLY_A_KEY ? null : row);
+    return new Mark(
+        time, from.place(), !adds || updates, adds, row == null || row == ONLY_A_KEY ? null : row);
   }
 
   private ChangeRun<C> runOf(@Nullable Mark first, C change) {
@@ -187,7 +193,7 @@ public final class FolderChanges<C extends Weighted<C>> {
     Mark last = markOf(change, from);
     return new ChangeRun<>(
         from.folder(),
-        first != null ? first : new Mark(last.time(), false, true, null),
+        first != null ? first : new Mark(last.time(), last.place(), false, true, null),
         last,
         change);
   }
@@ -228,7 +234,8 @@ public final class FolderChanges<C extends Weighted<C>> {
     ChangeRun<C> first = runs.getFirst();
     if (!whole && first.last().isTimed()) {
       runs.set(
-          0, runOf(new Mark(first.last().time(), true, false, Mark.UNRECORDED), first.change()));
+          0,
+          runOf(new Mark(first.last().time(), null, true, false, Mark.UNRECORDED), first.change()));
     }
     runs.sort((a, b) -> compare(a.folder(), b.folder()));
     return runs;
