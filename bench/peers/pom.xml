@@ -31,6 +31,12 @@
       <artifactId>ordinary</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only to load the classes that hold a pipeline's constants beside its definition. -->
+    <dependency>
+      <groupId>dev.reprise</groupId>
+      <artifactId>reprise-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-avro</artifactId>

@@ -12,10 +12,12 @@ import dev.reprise.bench.ordinary.heldout.Royalties.Takings;
 import dev.reprise.bench.peer.PartitionMerger.Decoder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import org.apache.flink.api.common.functions.AggregateFunction;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.streaming.api.functions.windowing.ProcessWindowFunction;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
@@ -52,7 +54,10 @@ final class RoyaltiesJob {
 
     @Override
     public void open(OpenContext context) {
-      state = getRuntimeContext().getState(new ValueStateDescriptor<>("plays", Listening.class));
+      // Flink would otherwise leave a map of maps to Kryo.
+      var plays = Types.MAP(Types.LONG, Types.MAP(Types.STRING, Types.INT));
+      var type = Types.POJO(Listening.class, Map.of("plays", plays));
+      state = getRuntimeContext().getState(new ValueStateDescriptor<>("plays", type));
     }
 
     @Override
