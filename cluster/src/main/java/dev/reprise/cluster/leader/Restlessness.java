@@ -12,9 +12,9 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves tasks at random, as often as {@link Environment#restlessMillis} says. That gains nothing,
- * so it is off unless a test wants its faults to strike moves of every shape. See
- * journal/moves-within-an-attempt.md.
+ * Moves tasks at random, as often as {@link Environment#restlessMillis} says, unless each operator
+ * has only one. That gains nothing, so it is off unless a test wants its faults to strike moves of
+ * every shape. See journal/moves-within-an-attempt.md.
  */
 final class Restlessness {
   private final Context context;
@@ -34,7 +34,11 @@ final class Restlessness {
   /** Call it after the policy, whose wishes go first. */
   void tick(Attempt attempt, History history) {
     long millis = context.env.restlessMillis();
-    if (millis == 0 || !attempt.canMove() || attempt.isMoving() || attempt.wantsToMove()) {
+    if (millis == 0
+        || history.version().width() == 1
+        || !attempt.canMove()
+        || attempt.isMoving()
+        || attempt.wantsToMove()) {
       return;
     }
     long now = context.now();

@@ -125,6 +125,12 @@ final class TaskMover {
     wish = null;
     granted = due;
     grantedEpoch = barrier.epoch();
+    LOG.info(
+        "Epoch {} of {} moves tasks, which then run on {}: {}",
+        grantedEpoch,
+        pipeline(),
+        due.seating.nodes(),
+        due.why);
     roll.admitGuestsTo(crew);
     return barrier.moving(roll.places(due.seating));
   }
@@ -144,22 +150,14 @@ final class TaskMover {
       return false;
     }
     Seating next = granted.seating;
-    int moved = 0;
     for (Member node : next.nodes()) {
       Set<Integer> gained = next.tasksOf(node);
       gained.removeAll(seating.tasksOf(node));
-      moved += gained.size();
       if (!gained.isEmpty()) {
         var snapshots = NeededSnapshots.of(gained, vacant.plan(), history.snapshots());
         takeOvers.put(node, new TakeOver(grantedEpoch, snapshots));
       }
     }
-    LOG.info(
-        "After epoch {}, {} of the tasks of {} moved: {}",
-        grantedEpoch,
-        moved,
-        pipeline(),
-        granted.why);
     List<Member> left = seating.nodes().stream().filter(it -> !next.nodes().contains(it)).toList();
     lastDeparture = left.isEmpty() ? lastDeparture : grantedEpoch;
     left.forEach(crew::remove);

@@ -67,6 +67,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs the control plane on real clocks, threads and sockets. */
 final class LiveEnvironment implements Environment, Transport.Listener {
+  private static final long RESTLESS_MILLIS = Long.getLong("reprise.restlessMillis", 0);
   private static final Logger LOG = LoggerFactory.getLogger(LiveEnvironment.class);
   private static final int CORES_A_NETWORK_THREAD = 8;
   private static final int QUERIES_AT_ONCE = 4;
@@ -174,6 +175,11 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   @Override
   public long wallMillis() {
     return clock.millis();
+  }
+
+  @Override
+  public long restlessMillis() {
+    return RESTLESS_MILLIS;
   }
 
   @Override
