@@ -35,6 +35,8 @@ import picocli.CommandLine.Option;
         "Breaks clusters under load, and checks every promise. Exits 1 if one was broken.")
 public final class Campaign implements Callable<Integer> {
   private static final List<String> SMALL_NODE = List.of("--memory", "64m");
+  private static final List<String> RESTLESS =
+      List.of("env", "JDK_JAVA_OPTIONS=-Dreprise.restlessMillis=500");
   private static final int TRACED_NODES = 2;
 
   @Option(names = "--dir", description = "An empty folder for data and logs.")
@@ -72,6 +74,11 @@ public final class Campaign implements Callable<Integer> {
 
   @Option(names = "--epoch-millis", description = "The length of an epoch.")
   long epochMillis = 1_000;
+
+  @Option(
+      names = "--restless",
+      description = "In one of so many rounds, tasks move at random all the time; in none with 0.")
+  int restless = 3;
 
   @Option(
       names = "--timing",
@@ -120,8 +127,10 @@ public final class Campaign implements Callable<Integer> {
     }
     List<Fault> hand = deck.deal(faults, means);
     var load = new Round.Load(rate, epochMillis, retention, !timing, timing, 4);
+    boolean restlessRound = !timing && restless > 0 && number % restless == restless - 1;
+    List<String> wrapper = restlessRound ? RESTLESS : List.of();
     var shape =
-        new Cluster.Shape(nodes, number % 256, s3, List.of(), timing ? List.of() : SMALL_NODE);
+        new Cluster.Shape(nodes, number % 256, s3, wrapper, timing ? List.of() : SMALL_NODE);
     String name = "round-" + number + "-" + store;
     return () -> {
       new Round(name, dir.toAbsolutePath(), load, seed * 1000 + number, tally).run(shape, hand);

@@ -98,6 +98,8 @@ final class Nemesis {
                 homes.get(bystander)));
     fault.action().inflict(stage);
     heal();
+    awaitRoles(cluster);
+    stage.tidying().run();
     if (!recovers()) {
       return false;
     }
@@ -108,6 +110,7 @@ final class Nemesis {
           Collections.disjoint(stage.hit(), requireNonNull(homes.get(job)))
               && Collections.disjoint(
                   stage.hit(), before.movedOnto(cluster, job, stage.struckMillis()))
+              && Collections.disjoint(stage.hit(), before.swappedOnto(cluster, job))
               && !(job.equals(ledger) && stage.hit().isEmpty());
       gaps = Math.max(gaps, judge(fault, job, spared, before));
     }

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param newLeaders those that began because the leader changed
  * @param handovers the times that a leader resigned at a barrier, before the newest attempt began
  * @param startedMillis when the newest attempt began
+ * @param epoch the last that has committed
  */
 record Restarts(
     long attempts,
@@ -30,7 +32,8 @@ record Restarts(
     long newLeaders,
     long handovers,
     long failures,
-    long startedMillis) {
+    long startedMillis,
+    long epoch) {
   static Restarts of(Cluster cluster, LedgerJob job) throws IOException {
     List<Change> changes =
         job.manifest().changes().values().stream()
@@ -48,7 +51,8 @@ record Restarts(
         starts.stream().filter(Restarts::isNewLeaders).count(),
         handovers(cluster, job, changes.getLast().timeMillis()),
         logged(cluster, " of " + job.name() + " failed").size(),
-        changes.getLast().timeMillis());
+        changes.getLast().timeMillis(),
+        job.history().lastEpoch());
   }
 
   /** The nodes that the next attempt got by a move that was ordered before a fault struck. */
@@ -70,6 +74,17 @@ record Restarts(
             .toList();
     return used.stream()
         .filter(node -> orders.stream().anyMatch(line -> line.contains(" to " + node + ",")))
+        .map(cluster::nodeAt)
+        .collect(toSet());
+  }
+
+  /** The nodes that barriers have since named as owners, whether or not their epochs committed. */
+  Set<Integer> swappedOnto(Cluster cluster, LedgerJob job) throws IOException {
+    var barrier = Pattern.compile("Epoch (\\d+) of \\S+ moves tasks, .* on \\[(.*?)\\]");
+    return logged(cluster, " of " + job.name() + " moves tasks").stream()
+        .flatMap(line -> barrier.matcher(line).results())
+        .filter(found -> Long.parseLong(found.group(1)) > epoch)
+        .flatMap(found -> Stream.of(found.group(2).split(", ", -1)))
         .map(cluster::nodeAt)
         .collect(toSet());
   }

@@ -3,6 +3,7 @@ package dev.reprise.faults;
 import dev.reprise.faults.check.Findings;
 import dev.reprise.faults.check.ManifestWatch;
 import dev.reprise.faults.check.ReplayCheck;
+import dev.reprise.store.manifest.MoveCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,8 @@ final class Tally {
     if (!manifest.commits().isEmpty()) {
       count("pipelines", 1);
       count("attempts", manifest.history().attempt());
+      MoveCounts moves = manifest.history().moves();
+      count("moves within an attempt", moves == null ? 0 : moves.count());
       count("lines of input", manifest.commits().lastEntry().getValue().linesRead());
       count("captures, whole or of some operators", manifest.captures().size());
       count("captures that were identical on replay", replays.identical(manifest));

@@ -28,7 +28,8 @@ public final class Deck {
                 LateLogFaults.all(),
                 StepFaults.all(),
                 Operations.all(),
-                MoveFaults.all())
+                MoveFaults.all(),
+                SwapFaults.all())
             .flatMap(List::stream)
             .filter(fault -> Pattern.compile(only).matcher(fault.name()).find())
             .toList();

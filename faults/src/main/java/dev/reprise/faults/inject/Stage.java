@@ -33,6 +33,12 @@ public final class Stage {
     }
   }
 
+  /** What can be put right only in a cluster that is whole. */
+  @FunctionalInterface
+  public interface Tidying {
+    void run() throws IOException, InterruptedException;
+  }
+
   /** How long a pipeline may take to get round a fault that goes on. */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
@@ -45,6 +51,7 @@ public final class Stage {
   private final Consumer<String> log;
   private final boolean alwaysLasting;
   private final Set<Integer> hit = new TreeSet<>();
+  private Tidying tidying = () -> {};
   private long struckMillis;
   private boolean outlasted;
 
@@ -81,6 +88,15 @@ public final class Stage {
   /** Whether the pipeline got going again while the fault lasted. */
   public boolean outlasted() {
     return outlasted;
+  }
+
+  void afterHealing(Tidying last) {
+    tidying = last;
+  }
+
+  /** The caller runs this once every node is back. */
+  public Tidying tidying() {
+    return tidying;
   }
 
   public int leaderOf(String pipeline) {
