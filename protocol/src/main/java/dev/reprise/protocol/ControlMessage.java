@@ -167,6 +167,8 @@ public sealed interface ControlMessage {
    * @param pressed whether to report the leader as {@link Missed} after only a short silence
    * @param roll null if the node has the newest
    * @param takeOver null unless tasks have come to the node, and it has yet to open them
+   * @param handovers how many leaders the attempt has had before the sender
+   * @param handingOver whether the tasks should run on without the sender, for the next leader
    */
   record Steer(
       String pipeline,
@@ -176,7 +178,9 @@ public sealed interface ControlMessage {
       WantedLogs wanted,
       boolean pressed,
       @Nullable Roll roll,
-      @Nullable TakeOver takeOver)
+      @Nullable TakeOver takeOver,
+      int handovers,
+      boolean handingOver)
       implements ToWorker {}
 
   /** The commit from which to open the tasks that moved at an epoch's barrier. */

@@ -144,11 +144,6 @@ public interface Environment {
     return 0;
   }
 
-  /** Whether this node's deployments can hand tasks over. */
-  default boolean movesTasks() {
-    return false;
-  }
-
   default Sampling sampling() {
     return Sampling.NONE;
   }

@@ -60,6 +60,9 @@ final class HeldLogs {
     /** The pipeline's last commit, as a leader has told it since the tasks stopped. */
     private long lastCommit = Long.MAX_VALUE;
 
+    /** The leader that steers it may have missed the reports of the epochs up to this one. */
+    private long missedEpoch;
+
     private Part(Member leader, ControlMessage.Deploy deploy, AttemptLogs logs) {
       this.leader = leader;
       this.logs = logs;
@@ -73,6 +76,11 @@ final class HeldLogs {
       if (barrier.moves()) {
         nodesFrom.put(barrier.epoch() + 1, Set.copyOf(barrier.places()).size());
       }
+    }
+
+    /** The attempt has another leader, who has been sent nothing of the epochs up to this one. */
+    void leaderChanged(long openEpoch) {
+      missedEpoch = openEpoch;
     }
 
     void reported(Report report) {
@@ -175,7 +183,10 @@ final class HeldLogs {
         part.logs.keepOnly(_ -> false);
         part.ended.clear();
       }
-      boolean steered = part.running && part.unansweredMillis() < UNANSWERED_MILLIS;
+      boolean steered =
+          part.running
+              && part.unansweredMillis() < UNANSWERED_MILLIS
+              && part.ended.floorKey(part.missedEpoch) == null;
       if (!steered && context.now() - part.offeredAt >= BEAT_MILLIS) {
         part.offer();
       }

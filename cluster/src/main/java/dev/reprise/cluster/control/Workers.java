@@ -13,6 +13,7 @@ import dev.reprise.protocol.NodeShare;
 import dev.reprise.protocol.Roll;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,9 @@ final class Workers {
   private static final long USAGE_MILLIS = 900;
 
   private final class Share {
-    final Member leader;
+    Member leader;
+    int handovers;
+    boolean handingOver;
     final String pipeline;
     final long attempt;
 
@@ -64,6 +67,12 @@ final class Workers {
     long awaitedSince = context.now();
 
     int reports;
+
+    /** The epoch of the last barrier that moved tasks. */
+    long movedAt;
+
+    /** The reports that the next leader would need again, other than those of logs. */
+    final List<Report> standing = new ArrayList<>();
 
     Share(Member leader, Deploy deploy) {
       this.leader = leader;
@@ -92,6 +101,12 @@ final class Workers {
     /** Whether the roll has this node in a later seat, as it may if a stop was lost. */
     boolean isReplacedIn(@Nullable Roll newer) {
       return newer != null && newer.seatOf(context.self) > seat;
+    }
+
+    /** Whether the sender has handed the attempt over. */
+    boolean outranks(Member sender, Steer steer) {
+      return steer.handovers() < handovers
+          || (steer.handovers() == handovers && !sender.equals(leader));
     }
 
     boolean current() {
@@ -131,8 +146,9 @@ final class Workers {
           deploy(leader, deploy);
         }
       }
+      case Steer steer when share != null && known && share.outranks(leader, steer) -> {}
       case Steer steer when share != null && known && !share.isReplacedIn(steer.roll()) ->
-          steer(share, steer);
+          steer(share, leader, steer);
       case Steer _ ->
           context.env.send(
               leader,
@@ -154,7 +170,7 @@ final class Workers {
 
   void disconnected(Member peer) {
     for (Share share : List.copyOf(shares.values())) {
-      if (share.leader.equals(peer)) {
+      if (share.leader.equals(peer) && !share.handingOver) {
         close(share);
       } else if (share.needed().contains(peer)) {
         abandon(share, "lost its connection to " + peer, peer);
@@ -225,7 +241,21 @@ final class Workers {
         });
   }
 
-  private void steer(Share share, Steer steer) {
+  private void follow(Share share, Member leader, Steer steer) {
+    share.leader = leader;
+    share.handovers = steer.handovers();
+    share.reports = 0;
+    share.standing.forEach(report -> send(share, report));
+    if (share.logs != null) {
+      share.logs.leaderChanged(steer.wanted().lastEpoch() + 1);
+    }
+  }
+
+  private void steer(Share share, Member leader, Steer steer) {
+    if (steer.handovers() > share.handovers) {
+      follow(share, leader, steer);
+    }
+    share.handingOver = steer.handingOver();
     share.steeredAt = context.now();
     share.pressed = steer.pressed();
     share.roll = Objects.requireNonNullElse(steer.roll(), share.roll);
@@ -247,6 +277,7 @@ final class Workers {
       if (steer.barrier() != null && steer.barrier().epoch() > share.injected) {
         share.awaitedSince = context.now();
         share.injected = steer.barrier().epoch();
+        share.movedAt = steer.barrier().moves() ? share.injected : share.movedAt;
         Objects.requireNonNull(share.logs).injected(steer.barrier());
         deployment.inject(steer.barrier());
       }
@@ -293,11 +324,21 @@ final class Workers {
       share.logs.reported(report);
     }
     if (share.current()) {
-      share.reports++;
-      share.awaitedSince = report instanceof Report.Checkpointed ? -1 : share.awaitedSince;
-      context.env.send(
-          share.leader, new ControlMessage.Reported(share.pipeline, share.attempt, report));
+      if (report instanceof Report.Checkpointed done) {
+        share.awaitedSince = -1;
+        share.standing.removeIf(
+            it -> it instanceof Report.Drained && done.epoch() == share.movedAt);
+      } else if (report instanceof Report.Drained || report instanceof Report.Failed) {
+        share.standing.add(report);
+      }
+      send(share, report);
     }
+  }
+
+  private void send(Share share, Report report) {
+    share.reports++;
+    context.env.send(
+        share.leader, new ControlMessage.Reported(share.pipeline, share.attempt, report));
   }
 
   private void abandon(Share share, String why, @Nullable Member unreachable) {

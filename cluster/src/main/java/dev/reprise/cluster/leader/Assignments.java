@@ -1,6 +1,7 @@
 package dev.reprise.cluster.leader;
 
 import dev.reprise.runtime.Assignment;
+import dev.reprise.store.manifest.Baton;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
@@ -14,8 +15,7 @@ import java.util.Set;
  *
  * @param capture the operators to record in its first epoch
  */
-record Assignments(
-    History history, Set<String> capture, int level, boolean cautious, long stoppedMillis) {
+record Assignments(History history, Baton.Terms terms, Set<String> capture) {
   /** For a node that the attempt starts on. */
   Assignment of(Set<Integer> tasks) {
     return of(tasks, history.snapshots());
@@ -27,33 +27,33 @@ record Assignments(
   }
 
   private Assignment of(Set<Integer> tasks, List<TaskSnapshot> restore) {
-    Version version = history.version();
+    Version version = history.version(history.attempt());
     Plan restored = history.committed().plan();
     return new Assignment(
         version.submission(),
         version.plan(),
         history.attempt(),
-        history.lastEpoch() + 1,
+        terms.firstEpoch(),
         restore,
         tasks,
         capture,
         restored.equals(version.plan()) ? null : restored,
         history.committedAttempt(),
-        carriesOn(),
+        carriesOn(version),
         history.pedigree(),
-        level,
-        cautious,
-        stoppedMillis);
+        terms.level(),
+        terms.cautious(),
+        terms.stoppedMillis());
   }
 
   /**
    * A rescale makes a version of the same request, and so does a step back, for its empty epoch.
    */
-  private boolean carriesOn() {
+  private boolean carriesOn(Version version) {
     return history.epoch(history.lastEpoch()).filter(Epoch::isRestored).isEmpty()
         && history.versions().stream()
             .anyMatch(it ->
-                it.request().equals(history.version().request())
+                it.request().equals(version.request())
                     && history.committedAttempt() >= it.firstAttempt());
   }
 }

@@ -17,6 +17,7 @@ import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Caution;
 import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.Standing;
+import dev.reprise.store.manifest.Baton;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * DEPLOYING --all ready--&gt; RUNNING --last epoch, or a task or node failed--&gt; OVER
  * </pre>
+ *
+ * <p>A leader that has to go can {@link #handOver} a running attempt, which the next one then leads
+ * from a {@link Baton}.
  *
  * <p>Its end does not wait for logs, which {@link PendingCaptures} goes on gathering.
  */
@@ -89,6 +93,7 @@ final class Attempt {
   private final Crew crew;
   private final RollCall roll;
   private final TaskMover mover;
+  private final Baton baton;
   private final int level;
   private final RunningClock clock;
   private final Freezes freezes;
@@ -109,6 +114,9 @@ final class Attempt {
   private @Nullable String moving;
 
   private boolean hurried;
+
+  /** Once this is so, this leader sends no other barrier. */
+  private boolean handingOver;
 
   /** How many more epochs are to be short, for the tasks' {@link Caution}. */
   private int cautiousEpochs;
@@ -138,7 +146,10 @@ final class Attempt {
   private long steeredAt;
   private long steeredRoll;
 
-  /** Deploys the newest attempt of {@code history}. {@code wake} asks for a {@link #step}. */
+  /**
+   * Leads the newest attempt of {@code history}, and deploys it unless it has been handed over.
+   * {@code wake} asks for a {@link #step}.
+   */
   Attempt(
       Context context,
       History history,
@@ -146,19 +157,21 @@ final class Attempt {
       PendingCaptures captures,
       Shedding shedding,
       OutputAge age,
-      boolean cautious,
+      Baton baton,
       Runnable wake) {
-    cautiousEpochs = cautious ? Caution.EPOCHS : 0;
+    this.baton = baton;
+    boolean fresh = baton.handovers() == 0;
+    cautiousEpochs = fresh && baton.terms().cautious() ? Caution.EPOCHS : 0;
     this.age = age;
     timer = new BarrierTimer(context, history, age, wake);
     this.captures = captures;
     this.shedding = shedding;
     this.context = context;
-    roll = new RollCall(context, seating);
+    roll = new RollCall(context, seating, baton);
     crew = new Crew(context, seating.nodes(), this::fail);
-    meter = new WorkMeter(history.version().plan(), seating);
     number = history.attempt();
-    version = history.version();
+    version = history.version(number);
+    meter = new WorkMeter(version.plan(), seating);
     pipeline = version.submission().name();
     openEpoch = history.lastEpoch() + 1;
     steeredAt = context.now();
@@ -166,25 +179,37 @@ final class Attempt {
     List<Member> members = seating.nodes();
     checkpoints = new Checkpoints(version.plan(), members);
     shedding.retain(members);
-    Set<String> capture = toRecord(openEpoch);
-    renamed =
-        new RenamedFiles(FolderUrl.followed(version.submission().inputs()), history.snapshots());
-    level = context.level.get();
-    clock = RunningClock.resumed(history.snapshots(), context.env.wallMillis(), level);
+    Set<String> capture = fresh ? toRecord(openEpoch) : Set.of();
+    renamed = renamedFiles(fresh ? history.snapshots() : List.of());
+    level = baton.terms().level();
+    clock = new RunningClock(baton.terms().stoppedMillis());
     freezes =
         new Freezes(
-            context.env.wallMillis(),
+            baton.timeMillis(),
             context.now(),
-            openEpoch,
+            baton.terms().firstEpoch(),
             version.submission().longestEpochMillis());
-    var assignments = new Assignments(history, capture, level, cautious, clock.stoppedMillis());
-    mover = new TaskMover(context, crew, roll, seating, assignments.vacant());
+    var assignments = new Assignments(history, baton.terms(), capture);
+    mover = new TaskMover(context, crew, roll, seating, assignments.vacant(), history.lastEpoch());
     captures.opening(number, openEpoch, members);
-    for (Member member : members) {
-      captures.heard(number, member);
-      Assignment share = assignments.of(seating.tasksOf(member));
-      context.env.send(member, new ControlMessage.Deploy(pipeline, number, share, seating, null));
+    members.forEach(member -> captures.heard(number, member));
+    if (fresh) {
+      for (Member member : members) {
+        Assignment share = assignments.of(seating.tasksOf(member));
+        context.env.send(member, new ControlMessage.Deploy(pipeline, number, share, seating, null));
+      }
+    } else {
+      phase = Phase.RUNNING;
+      openNextEpoch();
+      // Only the last leader heard what the open epoch has done, and so when it should end.
+      openedAtWall = baton.openedMillis();
+      timer.endNow();
     }
+  }
+
+  /** A later leader does not know which files the attempt began with, and so checks them all. */
+  private RenamedFiles renamedFiles(List<TaskSnapshot> first) {
+    return new RenamedFiles(FolderUrl.followed(version.submission().inputs()), first);
   }
 
   long number() {
@@ -229,10 +254,34 @@ final class Attempt {
 
   /** Whether tasks can move within this attempt. Otherwise they move only by {@link #retire}. */
   boolean canMove() {
-    return level >= MoveCounts.FIRST_LEVEL
-        && context.env.movesTasks()
-        && phase != Phase.OVER
-        && moving == null;
+    return level >= MoveCounts.FIRST_LEVEL && phase != Phase.OVER && moving == null;
+  }
+
+  /** Whether another leader could carry it on, once this one's node has no tasks. */
+  boolean canHandOver(History history) {
+    return canMove()
+        && cautiousEpochs == 0
+        && renamedFiles(List.of()).problem(history.snapshots()) == null;
+  }
+
+  /** Sends no more barriers, if the attempt is ready for another leader. Otherwise ask again. */
+  void handOver(History history) {
+    if (!handingOver
+        && phase == Phase.RUNNING
+        && history.lastEpoch() == openEpoch - 1
+        && !crew.has(context.self)
+        && !mover.isMoving()
+        && !mover.hasWish()
+        && roll.isSettled()
+        && canHandOver(history)) {
+      handingOver = true;
+      steer();
+    }
+  }
+
+  /** What the next leader needs, or null unless this one is handing over. */
+  @Nullable Baton baton() {
+    return handingOver && phase == Phase.RUNNING ? roll.baton(baton, openedAtWall) : null;
   }
 
   /**
@@ -240,7 +289,7 @@ final class Attempt {
    * earlier call, and does nothing while {@link #isMoving}.
    */
   void move(Seating next, String why, boolean atOnce) {
-    if (canMove()) {
+    if (canMove() && !handingOver) {
       mover.wish(next, why, atOnce);
     }
   }
@@ -432,7 +481,7 @@ final class Attempt {
       openNextEpoch();
     } else if (phase == Phase.RUNNING && committed && retiring != null) {
       close(Outcome.ended(retiring));
-    } else if (phase == Phase.RUNNING && committed && mayEndEpoch) {
+    } else if (phase == Phase.RUNNING && committed && mayEndEpoch && !handingOver) {
       considerBarrier(history, outputsBusy);
     }
     // Logs that give way to a slow checkpoint go on once they hear of its commit, as do held tasks.
@@ -547,7 +596,7 @@ final class Attempt {
   private void steer() {
     steeredAt = context.now();
     steeredRoll = roll.roll().version();
-    boolean pressed = pressure.isHigh() && crew.allPrompt();
+    boolean pressed = pressure.isHigh() && crew.allPrompt() && !handingOver;
     for (Member node : roll.everyone()) {
       boolean works = crew.has(node);
       context.env.send(
@@ -560,7 +609,9 @@ final class Attempt {
               wanted,
               works && pressed,
               roll.newsFor(node),
-              mover.takeOverFor(node)));
+              mover.takeOverFor(node),
+              baton.handovers(),
+              handingOver));
     }
   }
 

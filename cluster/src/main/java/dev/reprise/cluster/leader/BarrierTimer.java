@@ -26,7 +26,7 @@ final class BarrierTimer {
   BarrierTimer(Context context, History history, OutputAge age, Runnable wake) {
     this.context = context;
     this.wake = wake;
-    submission = history.version().submission();
+    submission = history.version(history.attempt()).submission();
     length = new EpochLength(history, age);
   }
 

@@ -15,6 +15,7 @@ import dev.reprise.protocol.Term;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Baton;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.EpochDigest;
@@ -276,6 +277,11 @@ public final class Leader {
     }
     if (attempt != null) {
       stepAttempt(attempt, now);
+      if (now.baton() != null && tasksRun()) {
+        attempt = null; // Its tasks must not be stopped.
+        handOver();
+        return;
+      }
     }
     if (now.state() != History.State.ABSENT) {
       if (guard.allows(now)) {
@@ -304,10 +310,13 @@ public final class Leader {
 
   /** Whether a new leader would find nothing half done, but for logs that nodes still hold. */
   private boolean settled(History now) {
-    return !tasksRun()
-        && (now.published() == now.lastEpoch()
-            || publisher.problem() != null
-            || publisher.delay() != null);
+    return !tasksRun() && isDonePublishing(now);
+  }
+
+  private boolean isDonePublishing(History now) {
+    return now.published() == now.lastEpoch()
+        || publisher.problem() != null
+        || publisher.delay() != null;
   }
 
   /** A controller that has been replaced, and does not know it yet, appoints nobody. */
@@ -408,6 +417,9 @@ public final class Leader {
       current.close(Outcome.ended("every node was stopped"));
     }
     current.step(now, !publisher.backlogFull(now), publisher.isSaturated(now));
+    if (movePolicy.leaderLeaves()) {
+      current.handOver(now);
+    }
     restarts.observe(current);
   }
 
@@ -427,12 +439,14 @@ public final class Leader {
       if (!tasksRun()) {
         cursors.propose(draft);
       }
-      seating = proposeAttempt(draft);
+      seating = proposeTakeover(draft);
+      seating = seating == null ? proposeAttempt(draft) : seating;
       movePolicy.propose(draft);
       backlog.propose(draft);
       // The first change is written even if empty, because it fences earlier leaders.
       boolean writing = !draft.entries().isEmpty() || !base.fence().equals(fence);
       proposePublished(draft, writing);
+      proposeHandover(draft);
       boolean lastChance = !tasksRun() && writer.failure() == null;
       if (movePolicy.leaderLeaves() && (lastChance || !draft.entries().isEmpty())) {
         restarts.proposeLeaving(draft);
@@ -464,24 +478,41 @@ public final class Leader {
           acted |= !draft.entries().isEmpty();
           adopt(appended.history(), begunAt);
           if (appended.written() && toDeploy != null && !stopped) {
-            LOG.info(
-                "Attempt {} of {} starts on {}",
-                appended.history().attempt(),
-                pipeline,
-                toDeploy.nodes());
-            boolean cautious = attempt != null && attempt.callsForCaution();
-            attempt =
-                new Attempt(
-                    context,
-                    appended.history(),
-                    toDeploy,
-                    captures,
-                    shedding,
-                    age,
-                    cautious,
-                    this::step);
+            boolean left = draft.entries().contains(new Entry.TakenOver());
+            lead(appended.history(), toDeploy, left ? base.baton() : null);
           }
         });
+  }
+
+  /** {@code left} is null unless an earlier leader has handed the attempt over. */
+  private void lead(History now, Seating seating, @Nullable Baton left) {
+    LOG.info(
+        "Attempt {} of {} {} on {}",
+        now.attempt(),
+        pipeline,
+        left == null ? "starts" : "goes on",
+        seating.nodes());
+    boolean cautious = attempt != null && attempt.callsForCaution();
+    Baton baton = left == null ? Batons.first(context, now, seating, cautious) : left;
+    attempt = new Attempt(context, now, seating, captures, shedding, age, baton, this::step);
+  }
+
+  private void proposeHandover(ChangeDraft draft) {
+    Baton baton = attempt == null ? null : attempt.baton();
+    if (baton != null && isDonePublishing(draft.history())) {
+      draft.add(new Entry.HandedOver(baton));
+    }
+  }
+
+  /** Returns where the attempt runs that it proposed to take over, or null. */
+  private @Nullable Seating proposeTakeover(ChangeDraft draft) {
+    History next = draft.history();
+    Seating seating =
+        attempt == null && guard.allows(next) ? Batons.seatingLeft(context, next) : null;
+    if (seating != null) {
+      draft.add(new Entry.TakenOver());
+    }
+    return seating;
   }
 
   private void proposeEpochs(ChangeDraft draft) {

@@ -290,7 +290,9 @@ public final class MovePolicy {
     attempt.stay();
     Request.Upgrade awaited = awaitedUpgrade(history);
     restartNeeded =
-        awaited != null || history.version().firstAttempt() > attempt.number() || leaderLeaves();
+        awaited != null
+            || history.version().firstAttempt() > attempt.number()
+            || (leaderLeaves() && !attempt.canHandOver(history));
     Plan plan = awaited == null ? history.version().plan() : awaited.plan();
     Submission next = awaited == null ? history.version().submission() : awaited.submission();
     Reason before = reason;

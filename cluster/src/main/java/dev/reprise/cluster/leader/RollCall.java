@@ -6,6 +6,7 @@ import dev.reprise.protocol.ControlMessage.Progress;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Roll;
 import dev.reprise.protocol.Seating;
+import dev.reprise.store.manifest.Baton;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,10 +48,34 @@ final class RollCall {
   private Roll roll;
   private int nextSeat;
 
-  RollCall(Context context, Seating first) {
+  RollCall(Context context, Seating seating, Baton baton) {
     this.context = context;
-    first.nodes().forEach(node -> seats.put(node, new Seat(nextSeat++)));
-    roll = Roll.first(first);
+    for (Member node : seating.nodes()) {
+      var seat = new Seat(Objects.requireNonNull(baton.seats().get(node.id())));
+      seat.met = baton.rollVersion();
+      seats.put(node, seat);
+    }
+    nextSeat = baton.nextSeat();
+    roll = roll(baton.rollVersion());
+  }
+
+  /** Whether it has only the crew, and they all know that. */
+  boolean isSettled() {
+    return roll.guests().isEmpty() && leaving.isEmpty() && isReadyFor(List.of());
+  }
+
+  /** The baton for the leader after the one that got {@code last}. */
+  Baton baton(Baton last, long openedMillis) {
+    Map<String, Integer> numbers = new TreeMap<>();
+    seats.forEach((node, seat) -> numbers.put(node.id(), seat.number));
+    return new Baton(
+        last.terms(),
+        last.handovers() + 1,
+        context.env.wallMillis(),
+        openedMillis,
+        numbers,
+        nextSeat,
+        roll.version());
   }
 
   Roll roll() {
@@ -140,13 +165,15 @@ final class RollCall {
   }
 
   private void revise(List<Member> changed) {
-    if (!changed.isEmpty()) {
-      Map<Integer, Member> nodes = new TreeMap<>();
-      seats.forEach((node, seat) -> nodes.put(seat.number, node));
-      List<Integer> guests =
-          seats.values().stream().filter(it -> it.guest).map(it -> it.number).toList();
-      roll = new Roll(roll.version() + 1, nodes, guests);
-    }
+    roll = changed.isEmpty() ? roll : roll(roll.version() + 1);
+  }
+
+  private Roll roll(long version) {
+    Map<Integer, Member> nodes = new TreeMap<>();
+    seats.forEach((node, seat) -> nodes.put(seat.number, node));
+    List<Integer> guests =
+        seats.values().stream().filter(it -> it.guest).map(it -> it.number).toList();
+    return new Roll(version, nodes, guests);
   }
 
   private Seat seat(Member node) {

@@ -52,18 +52,20 @@ final class TaskMover {
 
   private long grantedEpoch;
 
-  /** The last epoch in which a node that has left had tasks. */
+  /** No node that has left had a task after this epoch. */
   private long lastDeparture;
 
   /** For each new owner that has yet to open its tasks. */
   private final Map<Member, TakeOver> takeOvers = new HashMap<>();
 
-  TaskMover(Context context, Crew crew, RollCall roll, Seating first, Assignment vacant) {
+  TaskMover(
+      Context context, Crew crew, RollCall roll, Seating first, Assignment vacant, long lastEpoch) {
     this.context = context;
     this.crew = crew;
     this.roll = roll;
     this.vacant = vacant;
     seating = first;
+    lastDeparture = lastEpoch;
   }
 
   /** As of the last commit. */

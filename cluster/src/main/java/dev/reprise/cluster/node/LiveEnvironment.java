@@ -466,11 +466,6 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   }
 
   @Override
-  public boolean movesTasks() {
-    return true;
-  }
-
-  @Override
   public void deploy(
       Assignment assignment,
       Map<Integer, Member> nodes,

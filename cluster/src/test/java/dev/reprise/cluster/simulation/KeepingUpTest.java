@@ -187,14 +187,4 @@ class KeepingUpTest {
 
     assertThat(rig.status("p").behind().byMillis()).isNull();
   }
-
-  @Test
-  void aLeaderThatLeftByChoiceIsSaidToHave() {
-    run(5, 0);
-    world.ask(new Request.Drain(rig.leader("p").member.address(), false), _ -> {});
-    run(60, 0);
-    assertThat(rig.status("p").setbacks().restarts())
-        .extracting(Setbacks.Restart::reason)
-        .contains("its leader changed at a planned restart, as for a drain or to spread the load");
-  }
 }

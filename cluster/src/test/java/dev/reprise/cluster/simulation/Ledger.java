@@ -201,6 +201,7 @@ final class Ledger {
     for (Entry entry : change.entries()) {
       switch (entry) {
         case Entry.Upgraded _ -> replaced = history().version().firstAttempt() - 1;
+        case Entry.TakenOver _ -> leaderOfAttempt.remove(history().attempt());
         case Entry.Stopped _ -> stopped = true;
         case Entry.Resumed _ -> stopped = false;
         case Entry.AttemptStarted started ->
@@ -354,7 +355,7 @@ final class Ledger {
     check(attempt <= history().attempt(), "an attempt is recorded before it runs", attempt);
     check(
         leaderOfAttempt.computeIfAbsent(attempt, _ -> leader).equals(leader),
-        "an attempt has one leader",
+        "an attempt has one leader at a time",
         attempt);
     // A paused leader may deploy long after, so the moment that counts is the attempt's entry.
     History atStart =

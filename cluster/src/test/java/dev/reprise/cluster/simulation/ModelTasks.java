@@ -255,6 +255,7 @@ final class ModelTasks implements NodeShare {
     if (!places.isEmpty()) {
       checkProgress(barrier);
     }
+    ledger.owners.injected(assignment.attempt(), barrier);
     ledger.barrier(barrier.epoch());
     ledger.heldEpoch = barrier.holds() ? epoch : ledger.heldEpoch;
     ledger.turningEpoch = barrier.holds() || barrier.moves() ? epoch : ledger.turningEpoch;

@@ -3,12 +3,14 @@ package dev.reprise.cluster.simulation;
 import static dev.reprise.cluster.simulation.Violation.check;
 
 import dev.reprise.protocol.Member;
+import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Seats;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -21,6 +23,7 @@ final class Owners {
   private record Seat(long attempt, int number) {}
 
   private final Map<Turn, Member> runners = new HashMap<>();
+  private final Map<List<Long>, Barrier> barriers = new HashMap<>();
   private final Map<Seat, Member> seated = new HashMap<>();
 
   /** Notes that a node has run a task to the end of an epoch. */
@@ -29,6 +32,14 @@ final class Owners {
         runners.put(new Turn(attempt, epoch, task.id()), node) == null,
         "a task has one owner in each epoch",
         task + " in epoch " + epoch);
+  }
+
+  /** Notes that a node has been sent a barrier. */
+  void injected(long attempt, Barrier barrier) {
+    check(
+        barriers.computeIfAbsent(List.of(attempt, barrier.epoch()), _ -> barrier).equals(barrier),
+        "all nodes get the same barrier",
+        barrier);
   }
 
   void deployed(long attempt, int seat, Member node) {

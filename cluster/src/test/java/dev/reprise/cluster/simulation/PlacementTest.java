@@ -45,8 +45,9 @@ class PlacementTest {
 
     for (String name : names) {
       assertThat(runsOn(name, node)).isFalse();
+      assertThat(history(name).attempt()).isOne();
       assertThat(seatings(name)).isEqualTo(touched.contains(name) ? 2 : 1);
-      assertThat(history(name).published()).isEqualTo(touched.contains(name) ? 1 : 0);
+      assertThat(history(name).published() > 0).isEqualTo(touched.contains(name));
     }
     assertNoGaps();
   }

@@ -242,11 +242,6 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
-  public boolean movesTasks() {
-    return true;
-  }
-
-  @Override
   public String processors() {
     return cores;
   }

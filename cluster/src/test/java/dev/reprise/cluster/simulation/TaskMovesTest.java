@@ -8,6 +8,7 @@ import dev.reprise.protocol.Request;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FeatureLevel;
+import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.MoveCounts;
 import dev.reprise.store.manifest.Retention;
@@ -34,7 +35,13 @@ class TaskMovesTest {
     COMMIT(_ -> false),
     TAKE_OVER(it -> it instanceof ControlMessage.Steer steer && steer.takeOver() != null),
     TOOK_OVER(it -> report(it) instanceof Report.TookOver),
-    STOP(it -> it instanceof ControlMessage.Stop);
+    STOP(it -> it instanceof ControlMessage.Stop),
+
+    // These follow if the old owner is the leader's node.
+    HAND_OVER(it -> it instanceof ControlMessage.Steer steer && steer.handingOver()),
+    RESIGN(it -> it instanceof ControlMessage.Heartbeat beat && !beat.deposed().isEmpty()),
+    APPOINT(it -> it instanceof ControlMessage.Orders orders && !orders.lead().isEmpty()),
+    LEAD(it -> it instanceof ControlMessage.Steer steer && steer.handovers() > 0);
 
     final Predicate<ControlMessage> begins;
 
@@ -54,7 +61,6 @@ class TaskMovesTest {
     LONG_PAUSE,
     ISOLATE,
     RESET,
-    /** Which has the pipeline change its leader by choice, if the victim is that. */
     DRAIN
   }
 
@@ -126,8 +132,12 @@ class TaskMovesTest {
             }
             return false;
           };
-      drain(oldOwner);
+      drain(drainedAt(step));
       rig.timeUntil(() -> struck);
+    }
+
+    SimulatedNode drainedAt(Step step) {
+      return step.compareTo(Step.HAND_OVER) < 0 ? oldOwner : leader;
     }
 
     void strike(Blow blow, Victim victim) {
@@ -176,7 +186,7 @@ class TaskMovesTest {
         if (blow != Blow.KILL && blow != Blow.POWER_LOSS) {
           assertThat(stage.gaps()).as(which).isEmpty();
         }
-        if (blow == Blow.SHORT_PAUSE || (blow == Blow.DRAIN && victim != Victim.LEADER)) {
+        if (blow == Blow.SHORT_PAUSE || blow == Blow.DRAIN) {
           assertThat(stage.history().attempt()).as(which).isEqualTo(1);
         }
       }
@@ -193,7 +203,7 @@ class TaskMovesTest {
       stage.finish();
 
       assertThat(stage.gaps()).isEmpty();
-      assertThat(stage.works(stage.oldOwner)).isFalse();
+      assertThat(stage.works(stage.drainedAt(step))).isFalse();
       assertThat(stage.history().attempt())
           .as(stage.rig.time::story)
           .isEqualTo(step == Step.CHECKPOINT || step == Step.TOOK_OVER ? 2 : 1);
@@ -272,13 +282,32 @@ class TaskMovesTest {
       stage.world.nodes.forEach(node -> node.logsStuck = true);
       stage.rig.time.run(10_000);
       stage.world.restlessMillis = 0;
+      Fence first = stage.history().fence();
       stage.drain(stage.leader);
-      stage.rig.timeUntil(() -> stage.history().attempt() > 1);
+      stage.rig.timeUntil(() -> !stage.history().fence().equals(first));
       stage.world.nodes.forEach(node -> node.logsStuck = false);
       stage.finish();
 
       assertThat(stage.history().moves().count()).isGreaterThan(3);
       assertThat(stage.gaps()).as(stage.rig.time::story).isEmpty();
+    }
+  }
+
+  @Test
+  void oneAttemptOutlastsARestartOfEveryNode() {
+    for (long seed = 1; seed <= 10; seed++) {
+      var stage = new Stage(seed, 6 * INPUT_MILLIS);
+      for (SimulatedNode node : List.copyOf(stage.world.nodes)) {
+        node.terminate(() -> stage.world.kill(node, false));
+        assertThat(stage.rig.timeUntil(node::dead)).isLessThan(3_000);
+        stage.world.restart();
+        stage.rig.time.run(15_000);
+      }
+      stage.finish();
+
+      assertThat(stage.history().attempt()).as(stage.rig.time::story).isEqualTo(1);
+      assertThat(stage.gaps()).isEmpty();
+      assertThat(stage.history().setbacks().planned()).isFalse();
     }
   }
 
@@ -314,6 +343,12 @@ class TaskMovesTest {
     assertThat(ledger.history().nodes()).doesNotContain(node.member.address());
     assertThat(ledger.history().attempt()).isEqualTo(2);
     assertThat(ledger.history().moves()).isNull();
+
+    world.call(new Request.Drain(rig.leader("p").member.address(), false));
+    rig.timeUntil(() -> ledger.history().committedAttempt() == 3);
+
+    assertThat(ledger.history().setbacks().restarts().getLast().reason())
+        .isEqualTo("its leader changed at a planned restart, as for a drain or to spread the load");
     assertThat(ledger.rolledBack).isZero();
   }
 }

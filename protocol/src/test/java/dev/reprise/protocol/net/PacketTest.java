@@ -194,7 +194,9 @@ class PacketTest {
                 new WantedLogs(2, 7, List.of(new WantedLogs.Run(1, 3, 5)), true),
                 true,
                 new Roll(2, Map.of(4, members.getFirst()), List.of(4)),
-                new ControlMessage.TakeOver(6, List.of())),
+                new ControlMessage.TakeOver(6, List.of()),
+                1,
+                true),
             new ControlMessage.LogsHeld(
                 "p",
                 1,

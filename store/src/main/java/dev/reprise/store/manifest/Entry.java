@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.AttemptEnded.class),
   @JsonSubTypes.Type(Entry.HeirsNamed.class),
   @JsonSubTypes.Type(Entry.TasksMoved.class),
+  @JsonSubTypes.Type(Entry.HandedOver.class),
+  @JsonSubTypes.Type(Entry.TakenOver.class),
   @JsonSubTypes.Type(Entry.ScalingSet.class),
   @JsonSubTypes.Type(Entry.EpochCommitted.class),
   @JsonSubTypes.Type(Entry.Amended.class),
@@ -86,6 +88,12 @@ public sealed interface Entry {
    * commit of an epoch, in the same change.
    */
   record TasksMoved(String reason, Seats seats) implements Entry {}
+
+  /** The newest attempt runs on, and the leader that writes this sends it no more barriers. */
+  record HandedOver(Baton baton) implements Entry {}
+
+  /** The leader that writes this has the baton, so that no other can. */
+  record TakenOver() implements Entry {}
 
   /** From now on it chooses its own parallelism within these bounds, or with null does not. */
   record ScalingSet(@Nullable Scaling scaling) implements Entry {}

@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * @param moves null until a task has moved within an attempt
  * @param seatsBeforeMove those that the last of {@code moves} replaced
  * @param spent null if all such runs are known to be deleted
+ * @param baton null unless the newest attempt waits for a leader to take it over
  */
 public record History(
     long change,
@@ -80,7 +81,8 @@ public record History(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Amendment> storedAmendments,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MoveCounts moves,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Seats seatsBeforeMove,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SpentRuns spent) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SpentRuns spent,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Baton baton) {
 
   public History {
     epochs = EpochTable.from(epochs);
@@ -126,6 +128,7 @@ public record History(
           false,
           0,
           0,
+          null,
           null,
           null,
           null,

@@ -41,6 +41,7 @@ final class HistoryFold {
   private @Nullable Seats seats;
   private @Nullable MoveCounts moves;
   private @Nullable Seats seatsBeforeMove;
+  private @Nullable Baton baton;
   private @Nullable Scaling scaling;
   private long lastEpoch;
   private List<TaskSnapshot> snapshots;
@@ -74,6 +75,7 @@ final class HistoryFold {
     seats = base.storedSeats();
     moves = base.moves();
     seatsBeforeMove = base.seatsBeforeMove();
+    baton = base.baton();
     scaling = base.scaling();
     lastEpoch = base.lastEpoch();
     snapshots = base.snapshots();
@@ -158,7 +160,8 @@ final class HistoryFold {
         amendments.isEmpty() ? null : Collections.unmodifiableMap(new TreeMap<>(amendments)),
         moves,
         seatsBeforeMove,
-        spent);
+        spent,
+        baton);
   }
 
   private void apply(Entry entry, long now) {
@@ -194,6 +197,7 @@ final class HistoryFold {
         nodes = started.nodes();
         pedigree = pedigree.withToken(started.token());
         seats = started.seats();
+        baton = null;
         setbacks =
             setbacks.started(first ? null : new Setbacks.Restart(attempt, now, started.reason()));
       }
@@ -203,6 +207,11 @@ final class HistoryFold {
       }
       case Entry.HeirsNamed named -> seats = named.seats();
       case Entry.TasksMoved moved -> move(moved, now);
+      case Entry.HandedOver over -> baton = over.baton();
+      case Entry.TakenOver _ -> {
+        require(baton != null, "takes over an attempt that nobody has handed over");
+        baton = null;
+      }
       case Entry.ScalingSet set -> {
         scaling = set.scaling();
         lastRescale = change + 1;
@@ -250,6 +259,7 @@ final class HistoryFold {
       case Entry.Restored(Pedigree.Restore restore) -> {
         require(restore.afterEpoch() == lastEpoch, "restores from another epoch than the last");
         pedigree = pedigree.after(restore);
+        baton = null;
         replacedAttempt = attempt;
         deliveries = deliveries == null ? null : deliveries.afresh(restore.republished());
       }
@@ -438,6 +448,7 @@ final class HistoryFold {
     snapshots = List.of();
     seats = seatsBeforeMove = null;
     moves = null;
+    baton = null;
     scaling = null;
     spent = null;
     deliveries = null;

@@ -74,7 +74,7 @@ public record Setbacks(
               Entry.Restored _,
               Entry.RestartPlanned _ ->
               true;
-          case Entry.Crashed _ -> false;
+          case Entry.Crashed _, Entry.TakenOver _ -> false;
           default -> planned;
         };
     return new Setbacks(
