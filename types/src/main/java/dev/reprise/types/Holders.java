@@ -266,8 +266,11 @@ final class Holders {
           order != null
               ? new MapInKeyOrder()
               : isSorted(into) ? new TreeMap<>() : new LinkedHashMap<>();
-      for (var entry : ((Map<?, ?>) value).entrySet()) {
-        copy.put(key.ofNullable(entry.getKey()), mapped.ofNullable(entry.getValue()));
+      if (key == Transform.NONE && mapped == Transform.NONE) {
+        ((Map<?, ?>) value).forEach(copy::put);
+      } else {
+        ((Map<?, ?>) value)
+            .forEach((its, held) -> copy.put(key.ofNullable(its), mapped.ofNullable(held)));
       }
       if (copy.size() < ((Map<?, ?>) value).size()) {
         throw new IllegalArgumentException("A map has two keys with the same contents.");

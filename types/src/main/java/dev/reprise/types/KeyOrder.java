@@ -50,6 +50,9 @@ enum KeyOrder implements Comparator<@Nullable Object> {
   @Override
   @SuppressWarnings("unchecked")
   public int compare(@Nullable Object a, @Nullable Object b) {
+    if (a instanceof String one && b instanceof String other) {
+      return one.compareTo(other);
+    }
     if (a == null || b == null) {
       return Boolean.compare(a != null, b != null);
     }

@@ -30,6 +30,11 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
   }
 
   @Override
+  public int size() {
+    return entries.size();
+  }
+
+  @Override
   public boolean containsKey(@Nullable Object key) {
     return entries.containsKey(key);
   }

@@ -3,9 +3,8 @@ package dev.reprise.data.codec;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Malformed;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Writes one list, set or map in canonical form: a single Avro block, with a set's elements and a
@@ -17,23 +16,26 @@ import java.util.List;
  * </pre>
  */
 public final class CollectionWriter {
-  /**
-   * Sorts by {@code number} and {@code nanos}, then by the bytes from {@code sortFrom} to {@code
-   * keyEnd}.
-   */
-  private record Key(int item, long number, long nanos, int start, int sortFrom, int keyEnd) {}
+  // Each key has four longs. It sorts by its number and nanos, and then by a range of its bytes.
+  private static final int NUMBER = 0;
+  private static final int NANOS = 1;
+  private static final int RANGE = 2;
+  private static final int START = 3;
+  private static final int STRIDE = 4;
+  private static final int FEW = 24;
+  private static final long[] NO_KEYS = {};
 
   private final Shape collection;
   private final ByteWriter out;
   private final int start;
-  private final List<Key> keys;
+  private long[] keys = NO_KEYS;
+  private boolean inOrder = true;
   private int itemStart;
   private int count;
 
   public CollectionWriter(Shape collection, ByteWriter out) {
     this.collection = collection;
     this.out = out;
-    this.keys = collection.kind() == Kind.LIST ? List.of() : new ArrayList<>();
     out.writeByte(0);
     start = out.size();
   }
@@ -81,7 +83,15 @@ public final class CollectionWriter {
       case STRING, BYTES -> key.readZigzag();
       default -> {}
     }
-    keys.add(new Key(keys.size(), number, nanos, itemStart, key.position(), keyEnd));
+    int at = (count - 1) * STRIDE;
+    if (at == keys.length) {
+      keys = Arrays.copyOf(keys, 2 * at + 6 * STRIDE);
+    }
+    keys[at + NUMBER] = number;
+    keys[at + NANOS] = nanos;
+    keys[at + RANGE] = (long) key.position() << 32 | keyEnd;
+    keys[at + START] = itemStart;
+    inOrder = inOrder && (count == 1 || compare(count - 2, count - 1) < 0);
   }
 
   /** Ends the collection, dropping a set's repeats. Returns false if a map has a key twice. */
@@ -89,7 +99,7 @@ public final class CollectionWriter {
     if (count == 0) {
       return true;
     }
-    if (collection.kind() != Kind.LIST) {
+    if (!inOrder) {
       return finishInOrder();
     }
     out.fillInVarint(start - 1, 2L * count);
@@ -98,31 +108,59 @@ public final class CollectionWriter {
   }
 
   private boolean finishInOrder() {
-    byte[] items = Arrays.copyOfRange(out.array(), start, out.size());
-    var sorted = new ArrayList<Key>(keys.size());
-    for (Key key : keys.stream().sorted(this::compare).toList()) {
-      if (sorted.isEmpty() || compare(sorted.getLast(), key) != 0) {
-        sorted.add(key);
+    int[] sorted = sorted();
+    int distinct = 1;
+    for (int i = 1; i < count; i++) {
+      if (compare(sorted[distinct - 1], sorted[i]) != 0) {
+        sorted[distinct++] = sorted[i];
       }
     }
     int end = out.size();
+    byte[] items = Arrays.copyOfRange(out.array(), start, end + 32);
     out.size(start - 1);
 
-    out.writeZigzag(sorted.size());
-    for (Key key : sorted) {
-      int itemEnd = key.item + 1 < count ? keys.get(key.item + 1).start : end;
-      out.write(items, key.start - start, itemEnd - key.start);
+    out.writeZigzag(distinct);
+    for (int i = 0; i < distinct; i++) {
+      int item = sorted[i];
+      int from = (int) keys[item * STRIDE + START];
+      int to = item + 1 < count ? (int) keys[(item + 1) * STRIDE + START] : end;
+      out.writeFew(items, from - start, to - from);
     }
     out.writeByte(0);
-    return collection.kind() != Kind.MAP || sorted.size() == count;
+    return collection.kind() != Kind.MAP || distinct == count;
   }
 
-  private int compare(Key a, Key b) {
-    int order =
-        a.number != b.number ? Long.compare(a.number, b.number) : Long.compare(a.nanos, b.nanos);
-    return order != 0
-        ? order
-        : Arrays.compareUnsigned(
-            out.array(), a.sortFrom, a.keyEnd, out.array(), b.sortFrom, b.keyEnd);
+  private int[] sorted() {
+    if (count > FEW) {
+      return IntStream.range(0, count).boxed().sorted(this::compare).mapToInt(it -> it).toArray();
+    }
+    int[] sorted = new int[count];
+    for (int item = 1; item < count; item++) {
+      int at = item;
+      for (; at > 0 && compare(sorted[at - 1], item) > 0; at--) {
+        sorted[at] = sorted[at - 1];
+      }
+      sorted[at] = item;
+    }
+    return sorted;
+  }
+
+  private int compare(int first, int second) {
+    int a = first * STRIDE;
+    int b = second * STRIDE;
+    if (keys[a + NUMBER] != keys[b + NUMBER]) {
+      return Long.compare(keys[a + NUMBER], keys[b + NUMBER]);
+    }
+    if (keys[a + NANOS] != keys[b + NANOS]) {
+      return Long.compare(keys[a + NANOS], keys[b + NANOS]);
+    }
+    byte[] bytes = out.array();
+    int one = (int) (keys[a + RANGE] >>> 32);
+    int other = (int) (keys[b + RANGE] >>> 32);
+    int oneEnd = (int) keys[a + RANGE];
+    int otherEnd = (int) keys[b + RANGE];
+    return one < oneEnd && other < otherEnd && bytes[one] != bytes[other]
+        ? Byte.compareUnsigned(bytes[one], bytes[other])
+        : Arrays.compareUnsigned(bytes, one, oneEnd, bytes, other, otherEnd);
   }
 }

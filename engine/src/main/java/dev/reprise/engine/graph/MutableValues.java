@@ -56,8 +56,6 @@ final class MutableValues {
     }
     UnaryOperator<A> copier = StandIn.copier(aggregate.type());
     return new Aggregate<>(
-        aggregate.type(),
-        aggregate.ofOne(),
-        (earlier, later) -> aggregate.merge().apply(copier.apply(earlier), copier.apply(later)));
+        aggregate.type(), aggregate.ofOne(), new MergeOfCopies<>(aggregate.merge(), copier));
   }
 }

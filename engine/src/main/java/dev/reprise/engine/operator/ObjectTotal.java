@@ -5,9 +5,11 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.AvroSkip;
 import dev.reprise.data.codec.Codec;
+import dev.reprise.engine.graph.MergeOfCopies;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** A total of any type, which is decoded to be merged. */
@@ -15,13 +17,17 @@ final class ObjectTotal<T, A> implements TotalBytes<T> {
   private final Function<T, A> ofOne;
   private final BinaryOperator<A> merge;
   private final Codec<A> codec;
+  private final Schema schema;
   private final int varints;
   private @Nullable A gathered;
 
   ObjectTotal(Aggregate<T, A> aggregate, Codec<A> codec) {
     this.ofOne = aggregate.ofOne();
-    this.merge = aggregate.merge();
+    // Here the earlier total has always just been decoded.
+    this.merge =
+        aggregate.merge() instanceof MergeOfCopies<A> it ? it::intoDecoded : aggregate.merge();
     this.codec = codec;
+    this.schema = codec.schema();
     this.varints = AvroSkip.varints(codec.schema());
   }
 
@@ -61,7 +67,7 @@ final class ObjectTotal<T, A> implements TotalBytes<T> {
     if (varints > 0) {
       total.skipVarints(varints);
     } else {
-      codec.read(total);
+      AvroSkip.skip(schema, total, 0);
     }
   }
 }
