@@ -1,7 +1,9 @@
 package dev.reprise.runtime;
 
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.MessageFrame;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.runtime.exchange.RecentWork;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,16 +20,14 @@ final class ReadSizes {
 
   static final int SMALL_RECORDS = 1024;
 
+  private static final int SAMPLED_RECORDS = 16;
   private static final long SLOW_NANOS = 2_000_000_000;
 
   private final RecentWork handled = new RecentWork();
   private final LongSupplier clock;
   private long markedAt;
   private boolean rested;
-  private int bytes;
-  private long bytesARecord = 1;
   private boolean begun;
-  private int limit;
   private boolean timed;
 
   ReadSizes(LongSupplier nanos) {
@@ -58,24 +58,38 @@ final class ReadSizes {
       rested = false;
       mark(0);
     }
-    limit = !timed ? Integer.MAX_VALUE : begun ? inRounds(handled.limit(), first) : first;
-    return limit;
+    return !timed ? Integer.MAX_VALUE : begun ? inRounds(handled.limit(), first) : first;
   }
 
   private static int inRounds(int records, int round) {
     return records < round ? records : records - records % round;
   }
 
-  /** Says that so many bytes are about to be handled, and guesses how many records they have. */
-  int begin(int readBytes, IntSupplier count) {
+  /** Says that a read is about to be handled. */
+  void begin() {
     markedAt = clock.getAsLong();
-    bytes = readBytes;
-    return timed ? (int) Math.min(limit, Math.ceilDiv(bytes, bytesARecord)) : count.getAsInt();
+  }
+
+  /** About how many records a read has, by its first few. Counting them all would cost a pass. */
+  static int recordsIn(Bytes read) {
+    boolean framed = MessageFrame.startsAt(read.array(), read.from(), read.to());
+    var frame = new MessageFrame();
+    var lines = new SourceLines(read);
+    int at = read.from();
+    int sampled = 0;
+    for (; sampled < SAMPLED_RECORDS && at < read.to(); sampled++) {
+      if (framed) {
+        frame.moveTo(read.array(), at);
+        at = frame.end();
+      } else {
+        at = lines.next().to();
+      }
+    }
+    return sampled == 0 ? 0 : (int) ((long) sampled * read.length() / (at - read.from()));
   }
 
   /** {@code waitNanos} is as for {@link RecentWork#overlap}. */
   void end(long records, long waitNanos) {
-    bytesARecord = records == 0 ? bytesARecord : Math.max(1, bytes / records);
     handled.overlap(waitNanos);
     if (timed) {
       begun |= records > 0;

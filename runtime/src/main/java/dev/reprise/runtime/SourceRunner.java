@@ -15,8 +15,6 @@ import dev.reprise.connect.source.SeenFiles;
 import dev.reprise.connect.source.SharedListing;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.connect.source.SourceLeadLimit;
-import dev.reprise.data.record.MessageLines;
-import dev.reprise.data.record.SourceLines;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
@@ -310,10 +308,8 @@ final class SourceRunner extends TaskRunner {
 
   private void take(LogEntry.Lines lines) {
     long before = task.outbox().events();
-    takeInHand(
-        sizes.begin(
-            lines.lines().length(),
-            () -> SourceLines.split(MessageLines.of(lines.lines())).size()));
+    sizes.begin();
+    takeInHand(ReadSizes.recordsIn(lines.lines()));
     handle(lines);
     takeInHand(0);
     sizes.end(task.outbox().events() - before, waitNanos());

@@ -92,6 +92,19 @@ class BacklogAndBarrierTest {
     }
   }
 
+  @Test
+  void soIsASlowReadOfShortLinesThatFollowsAQuickOneOfLongLines() throws Exception {
+    Files.writeString(in.resolve("a"), (" ".repeat(20_000) + "0\n").repeat(2));
+    Files.write(in.resolve("b"), LongStream.range(1, 9_000).mapToObj(Long::toString).toList());
+    var records = new AtomicInteger();
+    Runnable work = () -> LockSupport.parkNanos(records.incrementAndGet() > 2 ? 100_000_000 : 0);
+    try (var run = new LocalPipeline(working(false, work), in.toString()).start(1)) {
+      run.until("a slow record", () -> records.get() > 2);
+      run.inject();
+      assertThat(run.await(Report.Failed.class).swamped()).isTrue();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void soAreQuickRecordsThatEachWaitForSlowTimers(boolean beforeAWindow) throws Exception {

@@ -1,7 +1,14 @@
 package dev.reprise.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import dev.reprise.api.Message;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.MessageFrame;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +30,7 @@ class SlowRecordsTest {
       int records = sizes.limit(1);
       assertThat(records * nanosARecord).isBetween(read < 30 ? 0 : 200 * MILLI, 400 * MILLI);
       nanos += 1_000 * MILLI;
-      assertThat(sizes.begin(10 * records, () -> 0)).isEqualTo(records);
+      sizes.begin();
       nanos += records * nanosARecord;
       sizes.end(records, 0);
     }
@@ -52,13 +59,28 @@ class SlowRecordsTest {
 
     for (int read = 0; read < 100; read++) {
       int records = sizes.limit(64);
-      var _ = sizes.begin(10 * records, () -> 0);
+      sizes.begin();
       nanos += Math.ceilDiv(records, 64) * 300L * MILLI;
       sizes.end(records, 300 * MILLI);
       all += records;
     }
 
     assertThat(all).isGreaterThan(63 * nanos / (300 * MILLI));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 16, 17, 5_000})
+  void aReadsRecordsAreEstimatedFromItsOwnLinesOrMessages(int records) {
+    var lines = new ByteWriter();
+    var frames = new ByteWriter();
+    for (int i = 0; i < records; i++) {
+      lines.write(("x".repeat(20 + i % 8) + "\n").getBytes(UTF_8));
+      byte[] feeds = "\n".repeat(20 + i % 8).getBytes(UTF_8);
+      MessageFrame.write(i, new Message(null, feeds, List.of(), 0), frames);
+    }
+
+    assertThat(ReadSizes.recordsIn(Bytes.of(lines))).isCloseTo(records, within(1));
+    assertThat(ReadSizes.recordsIn(Bytes.of(frames))).isCloseTo(records, within(1));
   }
 
   /** Looks four times a second for a minute. */
