@@ -80,9 +80,8 @@ public final class Runs {
   private static List<Run> within(
       List<TaskSnapshot> ofOneOperator, Predicate<Run> kind, int firstKeyGroup, int lastKeyGroup) {
     return ofOneOperator.stream()
-        .flatMap(task -> task.runs().stream())
+        .flatMap(task -> task.runsOf(firstKeyGroup, lastKeyGroup).stream())
         .filter(kind.and(run -> run.isReadBy(Run.Reader.CAPTURES)))
-        .filter(run -> run.firstKeyGroup() <= lastKeyGroup && run.lastKeyGroup() >= firstKeyGroup)
         .map(run -> run.within(firstKeyGroup, lastKeyGroup).readBy(null))
         .toList();
   }

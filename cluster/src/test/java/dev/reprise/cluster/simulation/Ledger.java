@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.NeededSnapshots;
-import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
@@ -18,7 +17,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.PublishedFile;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
-import dev.reprise.store.manifest.VersionedJson;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -175,8 +174,8 @@ final class Ledger {
   void changeLanded(String name, byte[] bytes) {
     Change change;
     try {
-      change = VersionedJson.open(name, bytes, Change.class);
-    } catch (Damaged e) {
+      change = Change.open(name, bytes);
+    } catch (IOException e) {
       throw new Violation("changes are readable", e);
     }
     if (change.number() < histories.size()) {

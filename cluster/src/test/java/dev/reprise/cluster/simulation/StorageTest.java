@@ -38,8 +38,10 @@ class StorageTest {
     }
   }
 
-  @Test
-  void mergesThatNoCaptureReadsAreDeletedWhoeverLeads() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void mergesThatNoCaptureReadsAreDeletedWhoeverLeads(int runsAnObject) {
+    world.runsAnObject = runsAnObject;
     world.capturesLag = true;
     Ledger ledger = rig.start("p", 3);
     for (int node = 0; node < 3; node++) {

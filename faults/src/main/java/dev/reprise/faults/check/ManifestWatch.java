@@ -13,7 +13,6 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.TaskSnapshot;
-import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
@@ -168,7 +167,7 @@ public final class ManifestWatch {
   private Optional<Change> read(long number) throws IOException {
     try {
       String name = changeName(number);
-      return Optional.of(VersionedJson.open(name, store.read(name), Change.class));
+      return Optional.of(Change.open(name, store.read(name)));
     } catch (NoSuchFileException trimmed) {
       return Optional.empty();
     }

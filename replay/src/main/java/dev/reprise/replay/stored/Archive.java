@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public record Archive(Store store, String pipeline, Manifest manifest, History history) {
   /** Reads the manifest, or throws {@link IllegalArgumentException} if there is none. */
   public static Archive open(Store store, String pipeline) throws IOException {
-    var manifest = new Manifest(store, pipeline);
+    var manifest = new Manifest(store, pipeline).byTask();
     History history = manifest.read();
     if (history.state() == History.State.ABSENT) {
       throw new IllegalArgumentException(

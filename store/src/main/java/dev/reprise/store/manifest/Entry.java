@@ -104,17 +104,27 @@ public sealed interface Entry {
    * @param startMillis when the epoch began
    * @param keptRuns null if the snapshots have whole lists of runs, and otherwise what they leave
    *     out
+   * @param runBytes null unless there are many runs. It lets a history be read without them
    */
   record EpochCommitted(
       long attempt,
       long epoch,
       long startMillis,
       List<TaskSnapshot> snapshots,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<KeptRuns> keptRuns)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<KeptRuns> keptRuns,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RunBytes runBytes)
       implements Entry {
     public EpochCommitted(
         long attempt, long epoch, long startMillis, List<TaskSnapshot> snapshots) {
-      this(attempt, epoch, startMillis, snapshots, null);
+      this(attempt, epoch, startMillis, snapshots, null, null);
+    }
+
+    EpochCommitted with(List<TaskSnapshot> others) {
+      return new EpochCommitted(attempt, epoch, startMillis, others, keptRuns, runBytes);
+    }
+
+    EpochCommitted with(RunBytes sizes) {
+      return new EpochCommitted(attempt, epoch, startMillis, snapshots, keptRuns, sizes);
     }
 
     /** Its snapshots with whole lists of runs, given those of the epoch before. */

@@ -325,7 +325,8 @@ final class HistoryFold {
     List<TaskSnapshot> closing = committed.snapshotsAfter(snapshots);
     long earlier = committed.keptRuns() == null ? 0 : history().changesSinceWholeRuns();
     require(earlier <= Epoch.MOST_EARLIER_CHANGES, "keeps runs from too long ago");
-    Turnover.Bytes runs = Turnover.between(snapshots, closing).bytes();
+    RunBytes stated = committed.runBytes();
+    RunBytes runs = stated != null ? stated : Turnover.between(snapshots, closing).bytes();
     spent = SpentRuns.plus(spent, committed.epoch(), runs.spent());
     var sizes =
         new Epoch.Sizes(
@@ -486,6 +487,11 @@ final class HistoryFold {
     if (!allowed) {
       throw new IllegalStateException("manifest change " + (change + 1) + " " + otherwise);
     }
+  }
+
+  History withSnapshots(List<TaskSnapshot> others) {
+    snapshots = others;
+    return history();
   }
 
   History withoutRecords() {

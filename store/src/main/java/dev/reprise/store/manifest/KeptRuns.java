@@ -1,5 +1,9 @@
 package dev.reprise.store.manifest;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.reprise.store.BackgroundRead;
+import dev.reprise.store.Damaged;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,21 +19,30 @@ import java.util.Map;
  * @param wakesFrom for {@link Run#wakingFrom}
  */
 public record KeptRuns(int task, int at, int from, int count, long wakesFrom) {
-  /** Reading the snapshots then takes more requests, which is not worth it for fewer. */
-  private static final int FEWEST_TO_OMIT = 256;
+  /**
+   * Each earlier change that a commit needs costs its readers a request, and must save this many.
+   */
+  private static final int FEWEST_RUNS_A_CHANGE = 8;
 
-  /** The commit without the runs that it shares with {@code before}, if those are many. */
-  static Entry.EpochCommitted omit(Entry.EpochCommitted whole, List<TaskSnapshot> before) {
+  private static final String MISFIT = "a commit keeps runs that the one before it lacks";
+
+  /**
+   * The commit without the runs that it shares with {@code before}, if those are many.
+   *
+   * @param earlierChanges how many its readers would then need too
+   */
+  static Entry.EpochCommitted omit(
+      Entry.EpochCommitted whole, List<TaskSnapshot> before, long earlierChanges) {
     List<KeptRuns> kept = new ArrayList<>();
     List<TaskSnapshot> brief = new ArrayList<>();
     for (int task = 0; task < whole.snapshots().size(); task++) {
       TaskSnapshot own = whole.snapshots().get(task);
       brief.add(own.withRuns(newRuns(task, own.runs(), before.get(task).runs(), kept)));
     }
-    return kept.stream().mapToInt(KeptRuns::count).sum() < FEWEST_TO_OMIT
+    return kept.stream().mapToInt(KeptRuns::count).sum() < FEWEST_RUNS_A_CHANGE * earlierChanges
         ? whole
         : new Entry.EpochCommitted(
-            whole.attempt(), whole.epoch(), whole.startMillis(), brief, kept);
+            whole.attempt(), whole.epoch(), whole.startMillis(), brief, kept, null);
   }
 
   private static List<Run> newRuns(
@@ -59,23 +72,60 @@ public record KeptRuns(int task, int at, int from, int count, long wakesFrom) {
 
   /**
    * Puts back what {@link #omit} left out. It throws IllegalStateException if that does not fit.
+   * Runs that are unread stay so.
    */
   static List<TaskSnapshot> restore(
       List<TaskSnapshot> brief, List<KeptRuns> kept, List<TaskSnapshot> before) {
     List<TaskSnapshot> whole = new ArrayList<>(brief);
-    try {
-      for (KeptRuns it : kept) {
-        List<Run> runs = new ArrayList<>(whole.get(it.task).runs());
-        runs.addAll(
-            it.at,
-            before.get(it.task).runs().subList(it.from, it.from + it.count).stream()
-                .map(run -> run.wakingFrom(it.wakesFrom))
-                .toList());
-        whole.set(it.task, whole.get(it.task).withRuns(List.copyOf(runs)));
+    for (var own : kept.stream().collect(groupingBy(KeptRuns::task)).entrySet()) {
+      int task = own.getKey();
+      if (task < 0 || task >= Math.min(brief.size(), before.size())) {
+        throw new IllegalStateException(MISFIT);
       }
-    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-      throw new IllegalStateException("a commit keeps runs that the one before it lacks", e);
+      List<Run> added = brief.get(task).runs();
+      List<Run> earlier = before.get(task).runs();
+      whole.set(
+          task,
+          brief
+              .get(task)
+              .withRuns(
+                  added instanceof UnreadRuns || earlier instanceof UnreadRuns
+                      ? splicedLater(added, own.getValue(), earlier)
+                      : spliced(added, own.getValue(), earlier)));
     }
     return List.copyOf(whole);
+  }
+
+  private static List<Run> spliced(List<Run> added, List<KeptRuns> kept, List<Run> before) {
+    List<Run> runs = new ArrayList<>(added);
+    try {
+      for (KeptRuns it : kept) {
+        runs.addAll(
+            it.at,
+            before.subList(it.from, it.from + it.count).stream()
+                .map(run -> run.wakingFrom(it.wakesFrom))
+                .toList());
+      }
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new IllegalStateException(MISFIT, e);
+    }
+    return List.copyOf(runs);
+  }
+
+  private static List<Run> splicedLater(List<Run> added, List<KeptRuns> kept, List<Run> before) {
+    int count = kept.stream().mapToInt(KeptRuns::count).sum();
+    return new UnreadRuns(
+        RunsOutline.of(added).plus(count, RunsOutline.of(before)),
+        () -> {
+          // This way all the commits that a task's list goes back through are read at once.
+          BackgroundRead<List<Run>> reading =
+              added instanceof UnreadRuns ? BackgroundRead.of(() -> UnreadRuns.read(added)) : null;
+          List<Run> earlier = UnreadRuns.read(before);
+          try {
+            return spliced(reading == null ? added : reading.get(), kept, earlier);
+          } catch (IllegalStateException e) {
+            throw new Damaged("a manifest is damaged: " + MISFIT, e);
+          }
+        });
   }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -44,6 +46,9 @@ public final class Manifest {
   /** The newest summary and boundary, or 0. */
   private record Marks(long summary, long boundary, List<String> names) {}
 
+  /** The head of a summary that leaves the runs to its last epoch's commit. */
+  private record BareSummary(History history, List<RunsOutline> tasks) {}
+
   private static final String SUMMARY = "summary-";
   private static final String BOUNDARY = "boundary-";
 
@@ -56,12 +61,16 @@ public final class Manifest {
   private static final int LISTINGS = 3;
   private static final int COMMITS_AT_ONCE = 8;
 
+  /** Most changes fit in this, and so does the head of most that have sections. */
+  private static final int START_BYTES = 16 << 10;
+
   private final Store store;
   private final String pipeline;
   private final Executor executor;
   private final FeatureLevel level;
   private final String changes;
   private final String marks;
+  private final boolean byTask;
 
   public Manifest(Store store, String pipeline) {
     this(store, pipeline, Thread::startVirtualThread);
@@ -74,12 +83,26 @@ public final class Manifest {
 
   /** It writes at {@code level}, which rises to that of anything that it reads. */
   public Manifest(Store store, String pipeline, Executor executor, FeatureLevel level) {
+    this(store, pipeline, executor, level, false);
+  }
+
+  private Manifest(
+      Store store, String pipeline, Executor executor, FeatureLevel level, boolean byTask) {
+    this.byTask = byTask;
     this.level = level;
     this.store = store;
     this.pipeline = pipeline;
     this.executor = executor;
     changes = Layout.pipeline(pipeline) + "manifest/changes/";
     marks = Layout.pipeline(pipeline) + "manifest/marks/";
+  }
+
+  /**
+   * The same, for a reader of few tasks. If there are many runs, a task's are read only when they
+   * are looked at, which then blocks and may throw {@link java.io.UncheckedIOException}.
+   */
+  public Manifest byTask() {
+    return new Manifest(store, pipeline, executor, level, true);
   }
 
   /** The names in use, in order. One whose submission was never completed reads as absent. */
@@ -105,17 +128,64 @@ public final class Manifest {
       History base;
       List<Change> tail;
       try {
-        base = summarised ? read(marks + SUMMARY + Layout.number(from), History.class) : known;
+        base = summarised ? summary(from) : known;
         tail = changesAfter(from);
       } catch (NoSuchFileException missing) {
         before = marksSince(before, missing.getMessage());
         continue;
       }
-      if ((tail.isEmpty() ? marks().boundary() : boundary(from)) <= from) {
-        return tail.isEmpty() && !summarised && !holds(known) ? read() : named(fold(base, tail));
+      if ((tail.isEmpty() ? marks().boundary() : boundary(from)) > from) {
+        before = marksSince(before, "its summary");
+        continue;
       }
-      before = marksSince(before, "its summary");
+      if (tail.isEmpty() && !summarised && !holds(known)) {
+        return read();
+      }
+      History history = named(fold(base, tail));
+      try {
+        return byTask || !summarised ? history : withRunsRead(history);
+      } catch (NoSuchFileException missing) {
+        // A later change may have let a trim take the commits that list them.
+        before =
+            hasChange(history.change() + 1) ? marks() : marksSince(before, missing.getMessage());
+      }
     }
+  }
+
+  private History summary(long number) throws IOException {
+    String name = marks + SUMMARY + Layout.number(number);
+    byte[] bytes = store.read(name);
+    if (!SectionedJson.isIn(bytes)) {
+      return level.open(name, bytes, History.class);
+    }
+    BareSummary bare = SectionedJson.open(store, name, bytes, level).head(BareSummary.class);
+    Epoch last = bare.history.epoch(bare.history.lastEpoch()).orElse(null);
+    if (last == null || bare.tasks.size() != bare.history.snapshots().size()) {
+      throw new Damaged(name + " is damaged: it does not say where its runs are");
+    }
+    // Later commits mostly list their own runs, and those of this one may be gone by then.
+    var committed = new AtomicReference<@Nullable List<TaskSnapshot>>();
+    List<TaskSnapshot> snapshots = new ArrayList<>();
+    for (TaskSnapshot task : bare.history.snapshots()) {
+      int index = snapshots.size();
+      BackgroundRead.Read<List<Run>> runs =
+          () -> {
+            List<TaskSnapshot> all = committed.get();
+            all = all == null ? snapshots(last) : all;
+            committed.set(all);
+            return all.get(index).runs();
+          };
+      snapshots.add(task.withRuns(new UnreadRuns(bare.tasks.get(index), runs)));
+    }
+    return new HistoryFold(bare.history).withSnapshots(List.copyOf(snapshots));
+  }
+
+  private static History withRunsRead(History history) throws IOException {
+    List<TaskSnapshot> snapshots = new ArrayList<>();
+    for (TaskSnapshot task : history.snapshots()) {
+      snapshots.add(task.withRuns(UnreadRuns.read(task.runs())));
+    }
+    return new HistoryFold(history).withSnapshots(List.copyOf(snapshots));
   }
 
   /**
@@ -146,36 +216,42 @@ public final class Manifest {
 
   /**
    * What has left the snapshots between the first of some consecutive epochs and the last. It reads
-   * the whole lists of runs once, and then each commit.
+   * each commit once, and lists of runs only for those that don't say.
    *
    * @throws NoSuchFileException if any has been collected
    */
   public Departures departures(List<Epoch> consecutive) throws IOException {
     var found = new Departures(new HashSet<>(), new HashSet<>());
     List<TaskSnapshot> before = null;
+    int at = 0;
     for (List<Epoch> some :
         consecutive.stream().skip(1).gather(Gatherers.windowFixed(COMMITS_AT_ONCE)).toList()) {
-      before = before == null ? snapshots(consecutive.getFirst()) : before;
-      for (Entry.EpochCommitted commit : Parallel.map(executor, some, this::commit)) {
-        List<TaskSnapshot> after = snapshotsAfter(commit, before);
-        Departures more = Turnover.between(before, after).departures();
+      for (ChangeFormat.Opened opened :
+          Parallel.map(executor, some, it -> open(it.commitChange(), true))) {
+        Epoch previous = consecutive.get(at++);
+        Entry.EpochCommitted commit = commitOf(consecutive.get(at), opened.change());
+        Departures more;
+        if (opened.departures() != null) {
+          more = opened.departures().read();
+          before = null;
+        } else {
+          before = before == null ? snapshots(previous) : before;
+          List<TaskSnapshot> after = snapshotsAfter(commit, before);
+          more = Turnover.between(before, after).departures();
+          before = after;
+        }
         found.all().addAll(more.all());
         found.spent().addAll(more.spent());
-        before = after;
       }
     }
     return found;
   }
 
-  private Entry.EpochCommitted commit(Epoch epoch) throws IOException {
-    for (Entry entry : entries(epoch.commitChange(), epoch)) {
-      if (entry instanceof Entry.EpochCommitted committed
-          && committed.epoch() == epoch.number()
-          && committed.attempt() == epoch.attempt()) {
-        return committed;
-      }
-    }
-    throw gone(epoch);
+  private Entry.EpochCommitted commitOf(Epoch epoch, Change change) throws NoSuchFileException {
+    return ChangeFormat.commitsIn(change).stream()
+        .filter(it -> it.epoch() == epoch.number() && it.attempt() == epoch.attempt())
+        .findFirst()
+        .orElseThrow(() -> gone(epoch));
   }
 
   private List<TaskSnapshot> snapshotsAfter(Entry.EpochCommitted commit, List<TaskSnapshot> before)
@@ -190,7 +266,7 @@ public final class Manifest {
   /** A change between two commits may have been trimmed before the second was written. */
   private List<Entry> entriesIfKept(long change) throws IOException {
     try {
-      return read(changeName(change), Change.class).entries();
+      return change(change).entries();
     } catch (NoSuchFileException _) {
       return List.of();
     }
@@ -240,21 +316,17 @@ public final class Manifest {
   }
 
   /** The change that would follow {@code base}. */
-  static Change changeAfter(History base, Fence fence, long nowMillis, List<Entry> entries) {
-    return new Change(
-        base.change() + 1,
-        fence,
-        nowMillis,
-        entries.stream().map(it -> shortened(it, base)).toList());
+  ChangeFormat.Sealed changeAfter(History base, Fence fence, long nowMillis, List<Entry> entries) {
+    return ChangeFormat.after(
+        base, new Change(base.change() + 1, fence, nowMillis, entries), level);
   }
 
   /**
    * Returns the first line of the change, which has its checksum, or null if its number is taken.
    */
-  byte @Nullable [] create(Change change) throws IOException {
-    byte[] sealed = level.seal(change);
-    return store.create(changeName(change.number()), sealed)
-        ? Arrays.copyOf(sealed, VersionedJson.HEADER_BYTES)
+  byte @Nullable [] create(ChangeFormat.Sealed sealed) throws IOException {
+    return store.create(changeName(sealed.change().number()), sealed.bytes())
+        ? Arrays.copyOf(sealed.bytes(), VersionedJson.HEADER_BYTES)
         : null;
   }
 
@@ -282,16 +354,6 @@ public final class Manifest {
       deleteChange(number);
     }
     return new Appended(latest, false);
-  }
-
-  private static Entry shortened(Entry entry, History base) {
-    return entry instanceof Entry.EpochCommitted commit
-            && commit.epoch() == base.lastEpoch() + 1
-            && commit.attempt() == base.committedAttempt()
-            && commit.snapshots().size() == base.snapshots().size()
-            && base.changesSinceWholeRuns() <= Epoch.MOST_EARLIER_CHANGES
-        ? KeptRuns.omit(commit, base.snapshots())
-        : entry;
   }
 
   /** Throws if the store has been put back to before this history, which may then harm it. */
@@ -355,8 +417,25 @@ public final class Manifest {
   /** Stores {@code history}, so that readers need only the changes after it. */
   public void summarise(History history) throws IOException {
     checkHolds(history);
-    store.put(
-        marks + SUMMARY + Layout.number(history.change()), ByteBuffer.wrap(level.seal(history)));
+    store.put(marks + SUMMARY + Layout.number(history.change()), ByteBuffer.wrap(sealed(history)));
+  }
+
+  /**
+   * Once a commit has had sections, all that follow give their runs' sizes for as long as those are
+   * many. So whoever folds them needs no runs of the summary's that the last epoch lacks.
+   */
+  private byte[] sealed(History history) throws IOException {
+    List<TaskSnapshot> snapshots = history.snapshots();
+    if (level.get() < SectionedJson.SINCE_LEVEL
+        || !ChangeFormat.hasManyRuns(snapshots)
+        || open(history.epochs().getLast().commitChange(), true).departures() == null) {
+      return level.seal(history);
+    }
+    History bare =
+        new HistoryFold(history)
+            .withSnapshots(snapshots.stream().map(it -> it.withRuns(List.of())).toList());
+    List<RunsOutline> tasks = snapshots.stream().map(it -> RunsOutline.of(it.runs())).toList();
+    return new SectionedJson.Builder().seal(new BareSummary(bare, tasks), level);
   }
 
   /** Deletes the summaries before this one, if it is stored. Readers take only the newest. */
@@ -411,12 +490,14 @@ public final class Manifest {
         continue;
       }
       try {
-        Change was = read(changeName(number), Change.class);
+        ChangeFormat.Opened opened = open(number, false);
+        Change was = opened.change();
         List<Entry> left = was.entries().stream().filter(it -> !QuotedRecords.mayBeIn(it)).toList();
         if (left.size() < was.entries().size()) {
+          var scrubbed = new Change(number, was.fence(), was.timeMillis(), left);
+          Departures departures = opened.departures() == null ? null : opened.departures().read();
           store.put(
-              changeName(number),
-              ByteBuffer.wrap(level.seal(new Change(number, was.fence(), was.timeMillis(), left))));
+              changeName(number), ByteBuffer.wrap(ChangeFormat.seal(scrubbed, departures, level)));
         }
       } catch (NoSuchFileException _) {
         // It lay between two commits, or a later leader has trimmed it.
@@ -479,7 +560,7 @@ public final class Manifest {
     List<Change> found = new ArrayList<>();
     for (long from = number + 1; from <= last; from += CHANGES_AT_ONCE) {
       var numbers = LongStream.rangeClosed(from, last).limit(CHANGES_AT_ONCE).boxed().toList();
-      found.addAll(Parallel.map(executor, numbers, each -> read(changeName(each), Change.class)));
+      found.addAll(Parallel.map(executor, numbers, this::change));
     }
     return found;
   }
@@ -552,11 +633,25 @@ public final class Manifest {
     if (change == 0) {
       throw gone(epoch);
     }
-    return read(changeName(change), Change.class).entries();
+    return change(change).entries();
   }
 
-  private <T> T read(String name, Class<T> type) throws IOException {
-    return level.open(name, store.read(name), type);
+  private Change change(long number) throws IOException {
+    return open(number, byTask).change();
+  }
+
+  private ChangeFormat.Opened open(long number, boolean headOnly) throws IOException {
+    String name = changeName(number);
+    return ChangeFormat.open(
+        store, name, headOnly ? startOf(name) : store.read(name), headOnly, level);
+  }
+
+  /** The first bytes of an object that has sections, and all of any other. */
+  private byte[] startOf(String name) throws IOException {
+    var buffer = ByteBuffer.allocate(START_BYTES);
+    int count = store.read(name, 0, buffer);
+    byte[] start = Arrays.copyOf(buffer.array(), count);
+    return start.length < START_BYTES || SectionedJson.isIn(start) ? start : store.read(name);
   }
 
   private NoSuchFileException gone(Epoch epoch) {

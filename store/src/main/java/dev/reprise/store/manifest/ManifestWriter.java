@@ -37,7 +37,8 @@ public final class ManifestWriter {
 
   /** As {@link Manifest#append}. */
   public Appended append(History base, long nowMillis, List<Entry> entries) throws IOException {
-    Change change = Manifest.changeAfter(base, fence, nowMillis, entries);
+    ChangeFormat.Sealed sealed = manifest.changeAfter(base, fence, nowMillis, entries);
+    Change change = sealed.change();
     History next = base.after(change);
     Written before = last != null && last.number == base.change() ? last : null;
     last = null;
@@ -45,7 +46,7 @@ public final class ManifestWriter {
     if (!recent && !manifest.holds(base)) {
       return new Appended(manifest.read(), false);
     }
-    byte[] header = manifest.create(change);
+    byte[] header = manifest.create(sealed);
     if (header == null) {
       return manifest.lost(base, false);
     }

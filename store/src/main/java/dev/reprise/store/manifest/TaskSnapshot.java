@@ -99,7 +99,17 @@ public record TaskSnapshot(
 
   /** Whether the barrier passed records that were waiting for its timers. */
   public boolean holdsRecords() {
-    return runs.stream().anyMatch(Run::held);
+    return RunsOutline.of(runs).held() && runs.stream().anyMatch(Run::held);
+  }
+
+  /** Its runs that have any of these key groups. It reads no {@link UnreadRuns} that can't. */
+  public List<Run> runsOf(int firstKeyGroup, int lastKeyGroup) {
+    RunsOutline all = RunsOutline.of(runs);
+    return all.firstKeyGroup() > lastKeyGroup || all.lastKeyGroup() < firstKeyGroup
+        ? List.of()
+        : runs.stream()
+            .filter(it -> it.firstKeyGroup() <= lastKeyGroup && it.lastKeyGroup() >= firstKeyGroup)
+            .toList();
   }
 
   /** About the followed files that wait for an answer. */

@@ -1,9 +1,9 @@
 package dev.reprise.store.manifest;
 
 import dev.reprise.store.StoredObject;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -11,16 +11,7 @@ import java.util.stream.Stream;
  *
  * @param departures the names of the objects that it has let go
  */
-record Turnover(Turnover.Bytes bytes, Departures departures) {
-  /**
-   * The sizes of some runs.
-   *
-   * @param state those that its tasks read
-   * @param superseded those that captures read before it, and don't read in it
-   * @param spent those that only tasks read, and that it has let go
-   */
-  record Bytes(long state, long superseded, long spent) {}
-
+record Turnover(RunBytes bytes, Departures departures) {
   static Turnover between(List<TaskSnapshot> before, List<TaskSnapshot> after) {
     Set<StoredObject> wasCaptured = TaskSnapshot.runs(before, Run.Reader.CAPTURES);
     Set<StoredObject> captured = TaskSnapshot.runs(after, Run.Reader.CAPTURES);
@@ -32,7 +23,7 @@ record Turnover(Turnover.Bytes bytes, Departures departures) {
     List<StoredObject> spent =
         left.stream().filter(it -> !it.isPiece() && !wasCaptured.contains(it)).toList();
     return new Turnover(
-        new Bytes(
+        new RunBytes(
             sum(own.stream()),
             sum(wasCaptured.stream().filter(it -> !captured.contains(it))),
             sum(spent.stream())),
@@ -40,7 +31,7 @@ record Turnover(Turnover.Bytes bytes, Departures departures) {
   }
 
   private static Set<String> names(Stream<StoredObject> objects) {
-    Set<String> names = new HashSet<>();
+    Set<String> names = new TreeSet<>();
     objects.forEach(it -> names.add(it.name()));
     return names;
   }
