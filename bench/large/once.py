@@ -28,7 +28,7 @@ def reprise(pipeline, seed, day, each):
     c = Cluster(built)
     node = c.nodes[c.node(o.memory, o.disk, '-Xmx%s %s' % (o.heap, o.java))]
     c.await_nodes(); c.delay(o.store); c.pace(0, 0, 0)
-    c.submit(pipeline, seed, day, '--parallelism', o.tasks, '--epoch', '5s', '--retention', o.retention)
+    c.submit(pipeline, seed, day, '--parallelism', o.tasks, '--epoch', '%dms' % (o.epoch * 1000), '--retention', o.retention)
     c.pace(0, each, 0)
     samples = watch(node, each * PARTITIONS, lambda: max((m := c.metrics())['read'], m['source_records_total']))
     end = now() + (60 if samples[-1][1] >= each * PARTITIONS else 0)
@@ -51,7 +51,7 @@ def flink(pipeline, seed, day, each):
     work = folder(os.environ.get('CACHES'))
     process = spawn([tool('java'), '-Xmx' + o.heap, '-XX:+UseParallelGC', '--enable-native-access=ALL-UNNAMED', '--sun-misc-unsafe-memory-access=allow', '-Djava.io.tmpdir=' + work,
         '--add-opens=java.base/java.util=ALL-UNNAMED', '--add-opens=java.base/java.lang=ALL-UNNAMED', '-Dorg.slf4j.simpleLogger.defaultLogLevel=warn', '-cp', '%s:%s/*' % (built, lib),
-        'large.Twins', pipeline, seed, day, each, work, o.tasks, '%dm' % o.memory, PORT], work + '/flink.log')
+        'large.Twins', pipeline, seed, day, each, work, o.tasks, '%dm' % o.memory, PORT, int(o.epoch * 1000)], work + '/flink.log')
     log = lambda: open(work + '/flink.log').read()
     samples = watch(process, each * PARTITIONS, lambda: int((re.findall(r'read (\d+)\n', log()[-2000:]) or [0])[-1]))
     while samples[-1][1] >= each * PARTITIONS and '\ndone' not in log() and process.poll() is None: time.sleep(.3)
