@@ -24,7 +24,9 @@ final class CompactionPolicy {
   private static final int LARGE_TIER_RATIO = 10;
 
   private static final int CROWDED_LAYERS = 20;
-  private static final long SMALL_BYTES = 256 * 1024;
+
+  /** Layers that come to less are merged whatever their sizes. Captures keep each such merge. */
+  private static final long SMALL_BYTES = 16 * 1024;
 
   private final long largeBytes;
   private final BooleanSupplier filtersFit;
