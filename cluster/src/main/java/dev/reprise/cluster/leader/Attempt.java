@@ -177,7 +177,7 @@ final class Attempt {
     steeredAt = context.now();
     wanted = captures.wanted();
     List<Member> members = seating.nodes();
-    checkpoints = new Checkpoints(version.plan(), members);
+    checkpoints = new Checkpoints(version, members);
     shedding.retain(members);
     Set<String> capture = fresh ? toRecord(openEpoch) : Set.of();
     renamed = renamedFiles(fresh ? history.snapshots() : List.of());
@@ -582,7 +582,7 @@ final class Attempt {
     captures.opening(number, openEpoch, mover.openSeating().nodes());
     cautiousEpochs = Math.max(0, cautiousEpochs - 1);
     closedStartWall = openedAtWall;
-    checkpoints = new Checkpoints(version.plan(), crew.members());
+    checkpoints = new Checkpoints(version, crew.members());
     openNextEpoch();
   }
 

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.api.connect.Sink;
 import dev.reprise.protocol.Member;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,12 +12,12 @@ import java.util.stream.Stream;
 
 /** The snapshots that end one epoch, as they come from the nodes that were sent its barrier. */
 final class Checkpoints {
-  private final Plan plan;
+  private final Version version;
   private final List<Member> nodes;
   private final Map<Member, List<TaskSnapshot>> reported = new LinkedHashMap<>();
 
-  Checkpoints(Plan plan, List<Member> nodes) {
-    this.plan = plan;
+  Checkpoints(Version version, List<Member> nodes) {
+    this.version = version;
     this.nodes = nodes;
   }
 
@@ -42,10 +42,10 @@ final class Checkpoints {
 
   /** Those that have come, in the plan's order and with their output divided into shares. */
   Stream<TaskSnapshot> snapshots() {
-    List<String> order = plan.operators().stream().map(Plan.Operator::name).toList();
-    return reported.values().stream()
-        .flatMap(List::stream)
-        .map(task -> task.sharedAmong(Sink.Part.SHARES_A_NODE * nodes.size()))
+    List<String> order = version.plan().operators().stream().map(Plan.Operator::name).toList();
+    List<List<TaskSnapshot>> byNode =
+        nodes.stream().map(it -> reported.getOrDefault(it, List.of())).toList();
+    return OutputShares.divide(version.submission(), byNode).stream()
         .sorted(
             Comparator.comparingInt((TaskSnapshot task) -> order.indexOf(task.operator()))
                 .thenComparingInt(TaskSnapshot::index));
