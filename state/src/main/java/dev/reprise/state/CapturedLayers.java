@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  */
 final class CapturedLayers {
   /** Each layer costs whoever looks a key up in a capture a filter. */
-  private static final int MOST_EXTRA_LAYERS = 160;
+  private static final int MOST_EXTRA_LAYERS = 96;
 
   /** A fork copies all that a capture reads, and a scan reads it. */
   private static final int MOST_TIMES_LARGER = 4;

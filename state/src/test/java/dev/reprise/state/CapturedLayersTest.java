@@ -94,7 +94,7 @@ class CapturedLayersTest {
         merge(0, 6, 1);
       }
       List<Run> read = Run.seenBy(captured.snapshot(0), CAPTURES);
-      assertThat(read.size()).isLessThanOrEqualTo(own.size() + 160);
+      assertThat(read.size()).isLessThanOrEqualTo(own.size() + 96);
       kept.addAll(objects(read));
     }
     assertThat(bytes(kept)).isLessThan(bytes(flushesIn.keySet()) / 2);
