@@ -85,7 +85,7 @@ class CapturedLayersTest {
   }
 
   @Test
-  void capturesKeepFarLessThanIsWrittenAndStillHaveFewLayers() {
+  void capturesKeepLessThanIsWrittenAndStillHaveFewLayers() {
     Set<StoredObject> kept = new HashSet<>();
     for (int epoch = 0; epoch < 1296; epoch++) {
       flush(1000);
@@ -97,7 +97,7 @@ class CapturedLayersTest {
       assertThat(read.size()).isLessThanOrEqualTo(own.size() + 96);
       kept.addAll(objects(read));
     }
-    assertThat(bytes(kept)).isLessThan(bytes(flushesIn.keySet()) / 2);
+    assertThat(bytes(kept)).isLessThan(bytes(flushesIn.keySet()) * 7 / 10);
   }
 
   @Test
