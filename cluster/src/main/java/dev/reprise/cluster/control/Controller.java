@@ -368,6 +368,9 @@ final class Controller {
         .forEach((pipeline, fence) -> {
           Fence held = node.appointed.get(pipeline);
           if (held != null && !held.outranks(fence)) {
+            if (beat.demands().containsKey(pipeline)) {
+              balancer.reported(pipeline, beat.demands().get(pipeline));
+            }
             appoint(pipeline, null, held);
           }
         });

@@ -97,6 +97,9 @@ public final class Leader {
 
   private @Nullable Rest rest;
 
+  /** What it says of the attempt that it has handed over, if it has. */
+  private ControlMessage.@Nullable Demand handedOver;
+
   public Leader(Context context, String pipeline, Fence fence) {
     this.context = context;
     this.pipeline = pipeline;
@@ -148,7 +151,7 @@ public final class Leader {
   /** Null unless the pipeline is running, or about to. */
   public ControlMessage.@Nullable Demand demand() {
     return history == null || history.state() != History.State.ACTIVE || history.stopped()
-        ? null
+        ? handedOver
         : movePolicy.demand();
   }
 
@@ -278,6 +281,10 @@ public final class Leader {
     if (attempt != null) {
       stepAttempt(attempt, now);
       if (now.baton() != null && tasksRun()) {
+        // A leader with no tasks would be one more node whose loss restarts the pipeline.
+        String successor = now.nodes().getFirst();
+        handedOver =
+            new ControlMessage.Demand(movePolicy.demand().loads(), false, successor, false);
         attempt = null; // Its tasks must not be stopped.
         handOver();
         return;

@@ -312,6 +312,20 @@ class TaskMovesTest {
   }
 
   @Test
+  void aLeaderHandsOverToANodeThatHasTasks() {
+    for (long seed = 1; seed <= 10; seed++) {
+      var rig = new Rig(seed, 6);
+      rig.world.loads.put("p", 0.2);
+      Ledger ledger = rig.start("p", 1);
+
+      rig.world.call(new Request.Drain(rig.leader("p").member.address(), false));
+
+      assertThat(ledger.history().nodes()).containsExactly(rig.leader("p").member.address());
+      assertThat(ledger.history().attempt()).isOne();
+    }
+  }
+
+  @Test
   void movesOfEveryShapeCostNoRestartAndNoGap() {
     for (long seed = 1; seed <= 20; seed++) {
       var stage = new Stage(seed, 2 * INPUT_MILLIS);
