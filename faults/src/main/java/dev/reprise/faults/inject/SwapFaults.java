@@ -48,7 +48,13 @@ final class SwapFaults {
 
   static List<Fault> all() {
     List<Fault> faults = new ArrayList<>();
-    faults.add(Fault.of("tasks move away and back", SwapFaults::awayAndBack).costing(0));
+    for (Role role : List.of(Role.LEADER, Role.WORKER)) {
+      faults.add(
+          Fault.of(
+                  "tasks move off the %s and back".formatted(role),
+                  stage -> awayAndBack(stage, role))
+              .costing(0));
+    }
     faults.add(Fault.of("tasks move to damaged disks", SwapFaults::toDamagedDisks).costing(0));
     for (Party party : Party.values()) {
       faults.add(inMove("kill", party, (stage, node) -> stage.strike(node).kill()));
@@ -66,9 +72,17 @@ final class SwapFaults {
         needs);
   }
 
-  private static void awayAndBack(Stage stage) throws IOException, InterruptedException {
+  /** After the last fault, the leader's node may be the only one with tasks. */
+  private static void awaitSpread(Stage stage) throws IOException, InterruptedException {
+    if (!Wait.until(PATIENCE, () -> stage.ledger.nodes().size() > 1)) {
+      stage.findings.broke(Promise.RECOVERS, "the ledger stayed on one node");
+    }
+  }
+
+  private static void awayAndBack(Stage stage, Role role) throws IOException, InterruptedException {
+    awaitSpread(stage);
     long attempt = stage.ledger.history().attempt();
-    int node = stage.pick(Role.WORKER);
+    int node = stage.pick(role);
     int before = Math.min(stage.ledger.nodes().size(), stage.ledger.history().version().width());
     stage.strike(node);
     drain(stage, node, false);
@@ -81,6 +95,7 @@ final class SwapFaults {
   }
 
   private static void toDamagedDisks(Stage stage) throws IOException, InterruptedException {
+    awaitSpread(stage);
     stage.ledger.commits(6, PATIENCE);
     int node = stage.pick(Role.WORKER);
     stage.strike(node);
@@ -92,16 +107,16 @@ final class SwapFaults {
     drain(stage, node, true);
   }
 
-  /** A leader that is relieved of load hands over, which is a restart of its own. */
   private static void requireNoRestart(Stage stage, long attempt) {
     stage.ledger.history().setbacks().restarts().stream()
-        .filter(it -> it.attempt() > attempt && !it.reason().contains("at a planned restart"))
+        .filter(it -> it.attempt() > attempt)
         .forEach(
             it -> stage.findings.broke(Promise.ISOLATED, "a move restarted the ledger: " + it));
   }
 
   private static void strikeInMove(Stage stage, Party party, Blow blow)
       throws IOException, InterruptedException {
+    awaitSpread(stage);
     int leader = stage.pick(Role.LEADER);
     int owner = stage.workerBut(leader);
     int victim =
