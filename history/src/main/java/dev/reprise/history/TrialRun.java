@@ -68,7 +68,7 @@ final class TrialRun implements Closeable {
     // Each attempt loads it anew, and meanwhile the user may build another.
     this.jar = subject.jar() == null ? null : Files.readAllBytes(subject.jar());
     this.urls = subject.urls();
-    this.scratch = new Scratch(archive.store());
+    this.scratch = Scratch.withCopies(archive.store());
     this.code = jar == null ? null : Code.of(jar, scratch);
     this.lines = new LineChanges(scratch, corrections);
     StoredObject described = jar == null ? null : Checked.describe("code", ByteBuffer.wrap(jar));

@@ -34,7 +34,6 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -196,14 +195,15 @@ class FuzzTest {
   }
 
   @Test
-  void aManifestCannotChooseWhatAnAuditDeletes() throws Exception {
-    Path own = Files.writeString(dir.resolve("own"), "kept");
-    try (var scratch = new Scratch()) {
-      Path climb = scratch.file("").getParent().relativize(own);
-      var object = new StoredObject("spilled/../" + climb, 1, 0);
-      scratch.release(List.of(new Run(object, 0, 0, 0L, 0L, 0, 0)));
-    }
-    assertThat(own).exists();
+  void anAuditOfTheLastEpochsLeavesOutTheOthers() throws Exception {
+    Auditor.Summary whole = Auditor.audit(Sample.open(SAMPLE), Recording.NAME, _ -> {});
+    Auditor.Summary last = Auditor.audit(Sample.open(SAMPLE), Recording.NAME, 1, _ -> {});
+
+    assertThat(last.verdict()).isEqualTo(whole.verdict());
+    assertThat(last.epochs()).isLessThan(whole.epochs());
+    assertThat(last.events()).isPositive().isLessThan(whole.events());
+    assertThat(Auditor.audit(Sample.open(SAMPLE), Recording.NAME, whole.epochs(), _ -> {}))
+        .isEqualTo(whole);
   }
 
   private interface Damage {

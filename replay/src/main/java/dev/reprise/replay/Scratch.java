@@ -1,9 +1,9 @@
 package dev.reprise.replay;
 
+import dev.reprise.host.Threads;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateEngine;
 import dev.reprise.state.StateSpec;
-import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -17,6 +17,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -25,11 +27,16 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class Scratch implements Closeable {
   private static final String SPILLED = "spilled/";
+  private static final long MOST_COPIED_BYTES = 16L << 30;
+
+  /** Each has a whole run on the heap, which is up to 32 MB. */
+  private static final int DOWNLOADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 2, 32);
 
   private final Temporary temporary = Temporary.folder("reprise-replay-");
   private final Path folder = temporary.path();
   private final AtomicLong names = new AtomicLong();
-  private final Store production;
+  private final ExecutorService downloads =
+      Executors.newFixedThreadPool(DOWNLOADS, Threads.shared("replay-download"));
   private final Store both;
   private final StateEngine engine;
   private final UploadQueue queue;
@@ -41,9 +48,20 @@ public final class Scratch implements Closeable {
 
   /** State may start from runs in {@code production}. */
   public Scratch(Store production) throws IOException {
-    this.production = production;
+    this(production, false);
+  }
+
+  /** For a replay of whole epochs, which may copy the runs that it reads most. */
+  public static Scratch withCopies(Store production) throws IOException {
+    return new Scratch(production, true);
+  }
+
+  private Scratch(Store production, boolean copying) throws IOException {
     Files.createDirectory(folder.resolve(SPILLED));
-    this.both = new Overlay(production, Stores.open(folder.toString()));
+    long room =
+        copying ? Math.min(MOST_COPIED_BYTES, Files.getFileStore(folder).getUsableSpace() / 4) : 0;
+    var copies = new LocalCopies(production, () -> file(".run"), room, downloads, System::nanoTime);
+    this.both = new Overlay(production, copies, Stores.open(folder.toString()));
     this.engine = new StateEngine(both, null, Runtime.getRuntime().maxMemory() / 2, 0);
     this.queue = new UploadQueue(both);
     this.uploads = queue.open();
@@ -64,30 +82,6 @@ public final class Scratch implements Closeable {
     return folder.resolve(names.getAndIncrement() + suffix);
   }
 
-  /** Copies a run here, where a look-up in it costs far less than in a distant store. */
-  public Run download(Run run) throws IOException {
-    StoredObject original = run.object();
-    String name = SPILLED + names.getAndIncrement();
-    Files.write(folder.resolve(name), Checked.read(production, original));
-    return new Run(
-        new StoredObject(name, original.length(), original.crc32c()),
-        run.firstKeyGroup(),
-        run.lastKeyGroup(),
-        run.firstHash(),
-        run.lastHash(),
-        run.wakesFrom(),
-        run.writtenMillis());
-  }
-
-  /** Deletes those of the runs that were downloaded. */
-  public void release(List<Run> runs) throws IOException {
-    for (Run run : runs) {
-      if (run.object().name().matches(SPILLED + "[0-9]+")) { // Others are as a manifest named them.
-        Files.deleteIfExists(folder.resolve(run.object().name()));
-      }
-    }
-  }
-
   public KeyedState state(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {
     return engine.open(
         new StateSpec(
@@ -104,11 +98,13 @@ public final class Scratch implements Closeable {
     uploads.close();
     engine.close();
     queue.close();
+    downloads.shutdownNow();
+    downloads.close();
     temporary.close();
   }
 
   /** Reads production's objects and its own, and does all else in its own. */
-  private record Overlay(Store production, Store own) implements Store {
+  private record Overlay(Store production, LocalCopies copies, Store own) implements Store {
     private Store holding(String name) {
       return name.startsWith(SPILLED) ? own : production;
     }
@@ -126,6 +122,11 @@ public final class Scratch implements Closeable {
     @Override
     public int read(String name, long offset, ByteBuffer into) throws IOException {
       return holding(name).read(name, offset, into);
+    }
+
+    @Override
+    public int read(StoredObject object, long offset, ByteBuffer into) throws IOException {
+      return wrote(object) ? own.read(object, offset, into) : copies.read(object, offset, into);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.reprise.incident.audit.Auditor;
 import dev.reprise.store.Store;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "audit",
@@ -19,16 +20,26 @@ import picocli.CommandLine.Mixin;
     },
     footer = {"", "Example:", "  reprise audit eta"})
 public final class AuditCommand extends PipelineCommand {
+  @Option(
+      names = "--epochs",
+      paramLabel = "N",
+      description = "Go back only over the last N listed epochs with events.")
+  int epochs = Integer.MAX_VALUE;
+
   @Mixin FormatOption format;
   @Mixin IoOption io;
 
   @Override
   protected int run(Store store) throws Exception {
+    if (epochs < 1) {
+      throw new IllegalArgumentException("--epochs must be 1 or more");
+    }
     io.confine(name, verdict -> Terminal.print(format.of(verdict)));
     var summary =
         Auditor.audit(
             store,
             name,
+            epochs,
             verdict -> {
               if (format.json || verdict.exitCode() != Exit.OK) {
                 Terminal.print(format.of(verdict));

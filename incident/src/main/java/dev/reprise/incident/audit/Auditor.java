@@ -90,18 +90,29 @@ public final class Auditor {
   /** Passes on each task's verdict, in order of epoch and on the calling thread. */
   public static Summary audit(Store store, String pipeline, Consumer<Verdict> each)
       throws CannotVerify {
-    try (var scratch = new Scratch(store);
+    return audit(store, pipeline, Integer.MAX_VALUE, each);
+  }
+
+  /** Goes back only over so many listed epochs with events, and counts only the gaps since. */
+  public static Summary audit(Store store, String pipeline, int epochs, Consumer<Verdict> each)
+      throws CannotVerify {
+    try (var scratch = Scratch.withCopies(store);
         var cores =
             Executors.newFixedThreadPool(
                 TASKS_A_CORE * Runtime.getRuntime().availableProcessors())) {
-      return new Auditor(Archive.open(store, pipeline), scratch, cores).audit(each);
+      return new Auditor(Archive.open(store, pipeline), scratch, cores).audit(epochs, each);
     } catch (IOException e) {
       throw new CannotVerify(e);
     }
   }
 
-  private Summary audit(Consumer<Verdict> each) throws IOException {
+  private Summary audit(int epochs, Consumer<Verdict> each) throws IOException {
     List<Epoch> all = archive.history().epochs();
+    List<Epoch> eventful =
+        all.stream().filter(it -> !it.operators().isEmpty() && it.sizes().events() > 0).toList();
+    if (eventful.size() > epochs) {
+      all = all.subList(all.indexOf(eventful.get(eventful.size() - epochs)), all.size());
+    }
     List<Epoch> listed = all.stream().filter(epoch -> !epoch.operators().isEmpty()).toList();
     Queue<BackgroundRead<List<Verdict>>> running = new ArrayDeque<>();
     for (int i = 0; i < listed.size(); i++) {

@@ -7,7 +7,6 @@ import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.StoredLog;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.incident.fetch.BundleFetcher;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Jars;
@@ -29,9 +28,7 @@ import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.StateDiff;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.replay.verify.Verifier;
-import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,9 +56,6 @@ import org.slf4j.LoggerFactory;
  */
 record EpochAudit(Archive archive, Capture capture, Jars jars, Scratch scratch, Executor cores) {
   private static final Logger LOG = LoggerFactory.getLogger(EpochAudit.class);
-
-  /** State of up to so many times its log's size is read whole, and larger state key by key. */
-  private static final int STATE_WORTH_DOWNLOADING = 16;
 
   /**
    * What one pass over a task's log found.
@@ -173,24 +167,12 @@ record EpochAudit(Archive archive, Capture capture, Jars jars, Scratch scratch, 
 
   /** Null at the first difference. */
   private @Nullable Pass replay(Plan.Task task) throws IOException, CannotVerify {
-    StartingState start = capture.startingState(task);
-    List<Run> runs = start.runs();
-    long stateBytes = runs.stream().mapToLong(run -> run.object().length()).sum();
-    if (start.upgrade() == null
-        && stateBytes <= capture.log(task).rawBytes() * STATE_WORTH_DOWNLOADING) {
-      runs = Parallel.map(Runnable::run, runs, scratch::download);
-    }
-    var copied = new StartingState(start.keyGroups(), runs, start.upgrade());
-    try {
-      var tape = new StoredTape(capture, task, false);
-      var opening = (Frame.Opening) Objects.requireNonNull(tape.next());
-      PipelineCode code = jars.of(capture, opening.header());
-      try (var verifier = Verifier.ofStored(capture, task, copied, code, scratch)) {
-        verifier.accept(opening);
-        return replay(task, tape, verifier);
-      }
-    } finally {
-      scratch.release(runs);
+    var tape = new StoredTape(capture, task, false);
+    var opening = (Frame.Opening) Objects.requireNonNull(tape.next());
+    PipelineCode code = jars.of(capture, opening.header());
+    try (var verifier = Verifier.ofStored(capture, task, code, scratch)) {
+      verifier.accept(opening);
+      return replay(task, tape, verifier);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.reprise.incident.audit;
 
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.describe.Divergence;
@@ -107,8 +106,7 @@ public final class Sampler {
   }
 
   private Sampled sample(Plan.Task task) {
-    StartingState start = capture.startingState(task);
-    try (var verifier = Verifier.ofStored(capture, task, start, code, scratch)) {
+    try (var verifier = Verifier.ofStored(capture, task, code, scratch)) {
       verifier.play(new StoredTape(capture, task, true), EVENTS_A_TASK);
       Divergence found = verifier.divergence();
       if (found != null && EarlierCopies.wereMade(new StepReader(capture, task).opening(), code)) {

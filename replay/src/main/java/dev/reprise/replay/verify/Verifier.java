@@ -5,7 +5,6 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.task.EventFailed;
-import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
@@ -86,13 +85,9 @@ public final class Verifier implements AutoCloseable {
     this(bundle.contents(), bundle::forEachGroupOfCells, code, scratch);
   }
 
-  /** Starts a task's epoch from its state in the store, which {@code start} may have a copy of. */
+  /** Starts a task's epoch from its state in the store. */
   public static Verifier ofStored(
-      Capture capture,
-      Plan.Task task,
-      StartingState start,
-      Supplier<PipelineDefinition> code,
-      Scratch scratch)
+      Capture capture, Plan.Task task, Supplier<PipelineDefinition> code, Scratch scratch)
       throws IOException {
     long epoch = capture.epoch().number();
     var verifier =
@@ -106,7 +101,7 @@ public final class Verifier implements AutoCloseable {
             action -> action.accept(capture.start(task).tables()),
             code,
             scratch);
-    verifier.state = capture.start(task).openState(start, scratch::state);
+    verifier.state = capture.start(task).openState(capture.startingState(task), scratch::state);
     return verifier;
   }
 
