@@ -5,16 +5,26 @@ import dev.reprise.state.KeyedState;
 
 /** Keys whose state is to be read together. */
 final class GatheredKeys {
-  private static final int MOST = 256;
+  private static final int USUAL_MOST = 256;
 
   private final ByteWriter bytes = new ByteWriter();
-  private final int[] offsets = new int[MOST];
-  private final int[] lengths = new int[MOST];
-  private final long[] hashes = new long[MOST];
+  private final int[] offsets;
+  private final int[] lengths;
+  private final long[] hashes;
   private int count;
 
+  GatheredKeys() {
+    this(USUAL_MOST);
+  }
+
+  GatheredKeys(int most) {
+    offsets = new int[most];
+    lengths = new int[most];
+    hashes = new long[most];
+  }
+
   boolean hasRoom() {
-    return count < MOST;
+    return count < hashes.length;
   }
 
   void add(byte[] key, int offset, int length, long hash) {
@@ -22,6 +32,13 @@ final class GatheredKeys {
     lengths[count] = length;
     hashes[count++] = hash;
     bytes.write(key, offset, length);
+  }
+
+  /** Tells the state to expect the keys, and forgets them. */
+  void expect(KeyedState state) {
+    state.expect(bytes.array(), offsets, lengths, hashes, count);
+    bytes.clear();
+    count = 0;
   }
 
   void prefetch(KeyedState state) {

@@ -31,7 +31,7 @@ class KeysAheadTest {
               (_, method, arguments) ->
                   switch (method.getName()) {
                     case "readsSlowly" -> slow;
-                    case "prefetch" -> prefetches.add((Integer) arguments[4]);
+                    case "expect" -> prefetches.add((Integer) arguments[4]);
                     default -> throw new AssertionError(method);
                   });
   private final Inbox inbox =
@@ -62,7 +62,7 @@ class KeysAheadTest {
   void slowReadsAreGatheredFromManyBatchesWhoseOrderStays() {
     slow = true;
     assertThat(drain()).hasSize(600).isSorted();
-    assertThat(prefetches).containsExactly(256, 144);
+    assertThat(prefetches).containsExactly(400);
   }
 
   @Test

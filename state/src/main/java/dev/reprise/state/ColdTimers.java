@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class ColdTimers {
   private static final int LOOK_AHEAD = 256;
 
+  /** How many cells are kept on their way from a distant store, for timers that are due or not. */
+  private static final int DISTANT_LOOK_AHEAD = 512;
+
   interface Fetcher {
-    void fetch(List<Timer> timers) throws IOException;
+    /** Unless it {@code waits}, it only starts the reads that need a distant store. */
+    void fetch(List<Timer> timers, boolean waits) throws IOException;
   }
 
   private final Reads reads;
   private final Fetcher fetcher;
+  private final BooleanSupplier readsAreDistant;
   private final PriorityQueue<TimerCursor> cursors = new PriorityQueue<>();
 
   /** In order. */
@@ -35,7 +41,8 @@ final class ColdTimers {
 
   private Set<RunReader> known = Set.of();
 
-  ColdTimers(Reads reads, Fetcher fetcher) {
+  ColdTimers(Reads reads, Fetcher fetcher, BooleanSupplier readsAreDistant) {
+    this.readsAreDistant = readsAreDistant;
     this.reads = reads;
     this.fetcher = fetcher;
   }
@@ -71,10 +78,18 @@ final class ColdTimers {
   /** The first timer, if it is at or before {@code upTo}. */
   @Nullable Timer first(long upTo) throws IOException {
     if (cursorIsFirst() && isDue(upTo)) {
-      fetchAhead(upTo);
+      fetchAhead(upTo, true);
     }
     Timer first = fetched.peek();
-    return first != null && first.time() <= upTo ? first : null;
+    if (first == null || first.time() > upTo) {
+      return null;
+    }
+    if (fetched.size() < DISTANT_LOOK_AHEAD
+        && !cursors.isEmpty()
+        && readsAreDistant.getAsBoolean()) {
+      fetchAhead(Long.MAX_VALUE, false);
+    }
+    return fetched.peek();
   }
 
   void removeFirst() {
@@ -85,11 +100,11 @@ final class ColdTimers {
     return !cursors.isEmpty() && cursors.element().head().time() <= upTo;
   }
 
-  private void fetchAhead(long upTo) throws IOException {
+  private void fetchAhead(long upTo, boolean waits) throws IOException {
     var batch = new ArrayList<Timer>(LOOK_AHEAD);
     while (batch.size() < LOOK_AHEAD && isDue(upTo)) {
       if (!cursors.element().isStarted()) {
-        startDue(upTo);
+        startDue(waits ? upTo : cursors.element().head().time());
         continue;
       }
       TimerCursor cursor = cursors.remove();
@@ -108,8 +123,10 @@ final class ColdTimers {
         cursors.add(cursor);
       }
     }
-    fetcher.fetch(batch);
-    if (!fetched.isEmpty()) {
+    fetcher.fetch(batch, waits);
+    if (!fetched.isEmpty()
+        && !batch.isEmpty()
+        && batch.getFirst().compareTo(fetched.getLast()) < 0) {
       // A new run had timers before those that were waiting.
       batch.addAll(fetched);
       Collections.sort(batch);

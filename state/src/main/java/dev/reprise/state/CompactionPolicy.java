@@ -86,7 +86,7 @@ final class CompactionPolicy {
    * positive costs the same in each, while bits cost memory in proportion to the layer's size.
    */
   static int filterBits(long layerBytes, long allBytes) {
-    return layerBytes * 24 < allBytes ? 16 : layerBytes * 3 < allBytes ? 10 : 6;
+    return layerBytes * 24 < allBytes ? 16 : layerBytes * 3 < allBytes ? 10 : 8;
   }
 
   /** Whether the newer layers outweigh what was last live so far that most may be dead. */

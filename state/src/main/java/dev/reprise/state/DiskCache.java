@@ -36,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -108,6 +109,7 @@ final class DiskCache {
   private final long limit;
   private final String thisProcess = UUID.randomUUID().toString();
   private final ExecutorService downloads;
+  private final StoreReads storeReads;
   private final CacheWrites writes = new CacheWrites();
   private final Thread sweeper = Threads.shared("state-sweep").newThread(this::keepSweeping);
   private final Map<String, CachedRun> runs = new HashMap<>();
@@ -122,7 +124,13 @@ final class DiskCache {
 
   private boolean closed;
 
-  DiskCache(Store store, @Nullable Path dir, long limit, ExecutorService downloads) {
+  DiskCache(
+      Store store,
+      @Nullable Path dir,
+      long limit,
+      ExecutorService downloads,
+      StoreReads storeReads) {
+    this.storeReads = storeReads;
     this.store = store;
     this.dir = dir;
     this.limit = dir == null ? 0 : limit;
@@ -484,7 +492,17 @@ final class DiskCache {
         run.misses = 1;
         download(run.heat(System.nanoTime()) / 2);
       }
-      return remote.read(offset, into, length, parser);
+      return storeReads.read(remote, offset, into, length, parser);
+    }
+
+    @Override
+    public boolean isDistant() {
+      return run.presence != Presence.PRESENT && storeReads.areDistant();
+    }
+
+    @Override
+    public Future<byte[]> readAhead(long offset, int length) {
+      return storeReads.start(() -> read(offset, length, bytes -> bytes));
     }
 
     private void readFile(long offset, ByteBuffer into) throws IOException {

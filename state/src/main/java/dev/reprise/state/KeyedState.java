@@ -37,6 +37,11 @@ public interface KeyedState extends AutoCloseable {
    */
   void prefetch(byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count);
 
+  /** As {@link #prefetch}, for keys whose turn is some way off. It may not wait for their reads. */
+  default void expect(byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count) {
+    prefetch(keys, keyOffsets, keyLengths, hashes, count);
+  }
+
   /** Whether cold reads take so long that it pays to prefetch keys well before they are needed. */
   default boolean readsSlowly() {
     return false;

@@ -257,7 +257,7 @@ final class LayerStack {
     int filterBits = CompactionPolicy.filterBits(layerBytes, view.layers.bytes());
     EpochPacks.Place place = packed ? Objects.requireNonNull(spec.packs()).reserve(epoch) : null;
     return new LayerWriter.Order(
-        priority, epoch, filterBits, lookedUp, engine.clock.millis(), place);
+        priority, epoch, layerBytes, filterBits, lookedUp, engine.clock.millis(), place);
   }
 
   /**

@@ -25,12 +25,14 @@ final class LayerWriter {
   /**
    * How to write a layer.
    *
+   * @param bytes about the most that it comes to
    * @param asOfMillis when its content was settled
    * @param place where it goes if it is one small run
    */
   record Order(
       Priority priority,
       long epoch,
+      long bytes,
       int filterBits,
       boolean copies,
       long asOfMillis,
@@ -54,6 +56,9 @@ final class LayerWriter {
   private long nextHash;
   private boolean more;
 
+  /** What the next run may be written in. */
+  private ByteQuota.Room room = ByteQuota.Room.NONE;
+
   LayerWriter(StateEngine engine, StateSpec spec, OpenRuns open, CellCursor cells, Order order)
       throws IOException {
     this.engine = engine;
@@ -65,22 +70,33 @@ final class LayerWriter {
     more = cells.next();
   }
 
-  /** Whether there is another run to write. If so, this waits until only one is uploading. */
+  /**
+   * Whether there is another run to write. If so, this waits until only one is uploading and the
+   * node has room, and {@link #writeRun} or {@link #abandon} must follow.
+   */
   boolean awaitNext() {
     if (more && uploads.size() >= 2) {
       uploads.get(uploads.size() - 2).join();
+    }
+    // A piece is small, and its upload waits for the other pieces of its pack.
+    if (more && order.place == null) {
+      ByteQuota quota =
+          order.priority == Priority.COMPACTION ? engine.mergeBuffers : engine.flushBuffers;
+      room = quota.take(Math.min(order.bytes, engine.runBytes));
     }
     return more;
   }
 
   void writeRun() throws IOException {
-    if (open.isClosed()) {
-      throw new InterruptedIOException("the task was closed");
-    }
+    ByteQuota.Room taken = room;
+    room = ByteQuota.Room.NONE;
     var buffer = new PageBuffer(engine.memory.shared());
     CompletableFuture<?> upload = CompletableFuture.completedFuture(buffer);
     CompletableFuture<?> cached = upload;
     try {
+      if (open.isClosed()) {
+        throw new InterruptedIOException("the task was closed");
+      }
       var writer = new RunWriter(buffer, spec.keyGroups(), order.filterBits, order.copies);
       fill(writer);
       ByteBuffer[] content = buffer.content();
@@ -117,6 +133,7 @@ final class LayerWriter {
       uploads.add(
           upload.whenComplete((_, _) -> {
             var _ = copy.whenComplete((_, _) -> buffer.release());
+            taken.close();
           }));
     }
   }
@@ -142,6 +159,7 @@ final class LayerWriter {
 
   /** Removes what was written after the first {@code kept} runs, once it has landed. */
   void abandon(int kept) {
+    room.close();
     var _ =
         durable().whenComplete((_, _) -> open.retire(runs.subList(kept, runs.size()), Set.of()));
   }

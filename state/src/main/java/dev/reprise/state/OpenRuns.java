@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -62,12 +63,17 @@ final class OpenRuns {
       readers.add(reader);
       if (!reader.range().isEmpty()) {
         handle.downloadIfMostFits(run.writtenMillis());
-        RunIndexes warm = known.getOrDefault(run.object(), engine.warmIndexes.take(run));
+        RunIndexes warm = engine.warmIndexes.take(run);
+        RunIndexes best = known.getOrDefault(run.object(), warm);
+        if (best != null) {
+          reader.inherit(best);
+        }
         if (warm != null) {
-          reader.inherit(warm);
+          warm.release();
         }
       }
     }
+    known.values().forEach(RunIndexes::release);
     return readers;
   }
 
@@ -163,6 +169,16 @@ final class OpenRuns {
     public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
         throws IOException {
       return patiently(() -> source.read(offset, into, length, parser));
+    }
+
+    @Override
+    public boolean isDistant() {
+      return source.isDistant();
+    }
+
+    @Override
+    public Future<byte[]> readAhead(long offset, int length) {
+      return source.readAhead(offset, length);
     }
   }
 }

@@ -50,6 +50,7 @@ final class ParkedTables {
       wheel.clear();
       account.close();
       cells.release();
+      indexes.values().forEach(RunIndexes::release);
     }
   }
 

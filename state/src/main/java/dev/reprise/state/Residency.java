@@ -10,6 +10,7 @@ import dev.reprise.state.memory.MemoryBudget;
 import dev.reprise.state.memory.TimerWheel;
 import dev.reprise.state.run.CellCursor;
 import dev.reprise.state.run.HashRange;
+import dev.reprise.state.run.IndexCache;
 import dev.reprise.state.run.KeyBatchReader;
 import dev.reprise.state.run.Layers;
 import dev.reprise.state.run.PartKeys;
@@ -81,6 +82,7 @@ final class Residency {
 
   private final Executor loads;
   private final DiskCache disk;
+  private final IndexCache indexes;
   private final ParkedTables parking;
   private final Uploads uploads;
   private final HashRange range;
@@ -112,6 +114,7 @@ final class Residency {
   Residency(StateEngine engine, StateSpec spec) {
     loads = engine.loads;
     disk = engine.disk;
+    indexes = engine.indexes;
     range = spec.range();
     memory = engine.memory;
     parking = engine.parked;
@@ -122,7 +125,7 @@ final class Residency {
     wheel = kept == null ? new TimerWheel(account, table) : kept.wheel();
     reads = new ReadTogether(engine.reads);
     misses = new KeyBatchReader(reads);
-    coldTimers = new ColdTimers(reads, this::fetchTimers);
+    coldTimers = new ColdTimers(reads, this::fetchTimers, misses::hasReadDistant);
     stack = new LayerStack(engine, spec, kept == null ? Map.of() : kept.indexes());
     view = stack.view();
     Layers layers = view.layers();
@@ -160,7 +163,7 @@ final class Residency {
   }
 
   boolean readsSlowly() {
-    return mode != Mode.COMPLETE && reads.areSlow();
+    return mode != Mode.COMPLETE && (reads.areSlow() || misses.hasReadDistant());
   }
 
   /** Notes a key that {@link #fetchWanted} should load, unless it has an entry. */
@@ -171,21 +174,28 @@ final class Residency {
   }
 
   void fetchWanted() throws IOException {
+    fetchWanted(true);
+  }
+
+  /** Unless it {@code waits}, it only starts to read the keys that need a distant store. */
+  void fetchWanted(boolean waits) throws IOException {
     if (misses.size() > 0) {
       if (keysFetched < 2 && (keysFetched += misses.size()) >= 2) {
         stack.setLookedUp(true);
       }
       long start = System.nanoTime();
-      leftOut.forEach((key, hash) -> want(key.array(), 0, key.length(), hash));
-      leftOut.clear();
-      misses.run(view.layers());
+      if (waits) {
+        leftOut.forEach((key, hash) -> want(key.array(), 0, key.length(), hash));
+        leftOut.clear();
+      }
+      misses.run(view.layers(), waits);
       if (warmUp != null) {
         warmUp.missed(System.nanoTime() - start);
       }
       if (busy != null) {
         misses.forEachDepth(busy::fetchedFrom);
       }
-      misses.forEach(this::loadIfAbsent, this::leaveOut);
+      misses.forEach(this::loadIfAbsent, waits ? this::leaveOut : (_, _) -> {});
       misses.clear();
     }
   }
@@ -196,7 +206,7 @@ final class Residency {
     }
   }
 
-  private void fetchTimers(List<Timer> timers) throws IOException {
+  private void fetchTimers(List<Timer> timers, boolean waits) throws IOException {
     long[] hashes = new long[timers.size()];
     Arrays.setAll(hashes, i -> timers.get(i).hash());
     table.touch(hashes, hashes.length);
@@ -205,7 +215,7 @@ final class Residency {
         misses.add(timer);
       }
     }
-    fetchWanted();
+    fetchWanted(waits);
   }
 
   /** Reads a key that has no entry from the runs, and returns its new entry. */
@@ -318,7 +328,9 @@ final class Residency {
     if (wheel.isBloated()) {
       requeue();
     }
-    table.tidy(PAGES_TIDIED_AT_ONCE, mode == Mode.WARMING);
+    // A key that was read ahead and found absent has an empty entry, which must last until its
+    // turn.
+    table.tidy(PAGES_TIDIED_AT_ONCE, mode == Mode.WARMING || readsSlowly());
   }
 
   /** Loads what the newest layers hold, while there is ample room and no barrier waits long. */
@@ -396,6 +408,7 @@ final class Residency {
 
   /** Evicts clean pages until the task is within its allowance, and says whether it now is. */
   private boolean shed() {
+    indexes.trim();
     long allowance = Math.min(account.allowance(), CellTable.MAX_BYTES);
     if (account.bytes() > allowance && mode != Mode.SPILLED) {
       giveUpResidence();
@@ -487,9 +500,9 @@ final class Residency {
       return;
     }
     flushing.forEach(flush -> table.written(flush.generation));
-    Map<StoredObject, RunIndexes> indexes = new HashMap<>();
+    Map<StoredObject, RunIndexes> known = new HashMap<>();
     for (RunReader run : stack.view().layers().runs()) {
-      indexes.computeIfAbsent(run.run().object(), _ -> run.indexes());
+      known.computeIfAbsent(run.run().object(), _ -> run.takeIndexes());
     }
     stack.close(() -> {});
     parking.park(
@@ -500,7 +513,7 @@ final class Residency {
             table,
             wheel,
             isComplete(),
-            indexes),
+            known),
         uploads);
   }
 

@@ -24,14 +24,17 @@ public final class StateEngine implements AutoCloseable {
   /** Each download has a buffer of 4 MB on the heap. */
   static final int DOWNLOADS = Math.clamp(Runtime.getRuntime().maxMemory() / (48 << 20), 2, 32);
 
-  /** What a small node needs of its heap for the young generation and for all but state. */
-  private static final long OTHER_HEAP_BYTES = 56 << 20;
-
   final Store store;
   final InstantSource clock;
   final MemoryBudget memory;
   final IndexCache indexes;
   final SortBudget sorting;
+
+  // These bound the runs that are being written or uploaded, however many tasks there are. Uploads
+  // of merges may wait for those of flushes, so the two don't share.
+  final ByteQuota flushBuffers;
+  final ByteQuota mergeBuffers;
+
   final DiskCache disk;
   final WarmIndexes warmIndexes;
   final ParkedTables parked = new ParkedTables();
@@ -42,6 +45,7 @@ public final class StateEngine implements AutoCloseable {
   // These are platform threads: they compute or read files, and must not hold up tasks' carriers.
   final ExecutorService flushes = pool("state-flush", Math.max(2, CORES));
   final ExecutorService reads = pool("state-read", READ_THREADS);
+  final ExecutorService fetches = pool("state-fetch", READ_THREADS);
   final ExecutorService preloads = pool("state-preload", 8);
   final ExecutorService loads = pool("state-load", 4);
   final Executor warmers = Executors.newCachedThreadPool(Threads.shared("state-warm"));
@@ -70,13 +74,25 @@ public final class StateEngine implements AutoCloseable {
     memory = new MemoryBudget(memoryBytes);
     long heap = Runtime.getRuntime().maxMemory();
     sorting = new SortBudget(heap / 8, memory.shared());
-    long spareHeap = Math.clamp((heap - OTHER_HEAP_BYTES) / 2, heap / 8, heap / 3);
-    long indexBytes = Math.min(memoryBytes / 2, spareHeap);
-    indexes = new IndexCache(indexBytes, memory.shared()::charge);
-    disk = new DiskCache(store, cacheDir, diskBytes, pool("state-download", DOWNLOADS));
+    indexes = new IndexCache(this::roomForIndexes, memory.shared()::charge);
+    disk =
+        new DiskCache(
+            store, cacheDir, diskBytes, pool("state-download", DOWNLOADS), new StoreReads(fetches));
     warmIndexes = new WarmIndexes(memory);
     long roomy = Math.min(memoryBytes, heap) / 32;
     runBytes = Math.clamp(roomy, 64 << 10, 32 << 20);
+    flushBuffers = new ByteQuota(memoryBytes / 8);
+    mergeBuffers = new ByteQuota(memoryBytes / 8);
+  }
+
+  /**
+   * Indexes give way to buffers before tables do. Starved tables flush tiny layers, and merging
+   * those takes yet more buffers.
+   */
+  private long roomForIndexes() {
+    long limit = memory.limit();
+    long buffers = memory.shared().bytes() - indexes.bytes();
+    return Math.clamp(limit / 16 * 11 - buffers, limit / 8, limit / 2);
   }
 
   private static ExecutorService pool(String name, int threads) {
@@ -122,6 +138,7 @@ public final class StateEngine implements AutoCloseable {
   public void close() {
     flushes.shutdown();
     reads.shutdown();
+    fetches.shutdown();
     preloads.shutdown();
     loads.shutdown();
     compactions.shutdownNow();

@@ -48,12 +48,24 @@ final class TaskState implements KeyedState {
   public void prefetch(byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count) {
     maintain();
     table.prefetch(hashes, count, residency.isComplete());
+    fetch(keys, keyOffsets, keyLengths, hashes, count, true);
+  }
+
+  @Override
+  public void expect(byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count) {
+    maintain();
+    table.touch(hashes, count);
+    fetch(keys, keyOffsets, keyLengths, hashes, count, false);
+  }
+
+  private void fetch(
+      byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count, boolean waits) {
     if (!residency.isComplete()) {
       for (int i = 0; i < count; i++) {
         residency.want(keys, keyOffsets[i], keyLengths[i], hashes[i]);
       }
       try {
-        residency.fetchWanted();
+        residency.fetchWanted(waits);
       } catch (IOException e) {
         throw failure(e);
       }

@@ -34,7 +34,7 @@ final class WarmIndexes {
     if (room > 0) {
       var reader = new RunReader(run, keyGroups, source, new IndexCache(room, _ -> {}));
       reader.preload();
-      RunIndexes indexes = reader.indexes();
+      RunIndexes indexes = reader.takeIndexes();
       if (indexes != null) {
         hold(run, new Held(indexes, indexes.bytes(), keeper));
       }
@@ -49,6 +49,8 @@ final class WarmIndexes {
     if (roomFor(run) > 0) {
       held.put(run.object(), read);
       count(read.bytes);
+    } else {
+      read.indexes.release();
     }
   }
 
@@ -66,6 +68,7 @@ final class WarmIndexes {
     Held known = held.get(run.object());
     if (known != null && known.keeper.equals(keeper)) {
       take(run);
+      known.indexes.release();
     }
   }
 

@@ -228,6 +228,9 @@ class StateModelTest {
               .mapToObj(_ -> key())
               .filter(key -> task(key) == task)
               .toList();
+      if (batch.size() % 3 == 0) {
+        StateRig.expect(tasks.get(task), batch);
+      }
       boolean prefetched = random.nextInt(4) > 0;
       if (prefetched) {
         StateRig.prefetch(tasks.get(task), batch);

@@ -58,7 +58,19 @@ final class StateRig {
     return engine.open(spec(uploadsTo(engine.store), 0, KEY_GROUPS - 1, runs));
   }
 
+  private interface KeysTaker {
+    void take(byte[] keys, int[] offsets, int[] lengths, long[] hashes, int count);
+  }
+
   static void prefetch(KeyedState state, List<byte[]> keys) {
+    give(keys, state::prefetch);
+  }
+
+  static void expect(KeyedState state, List<byte[]> keys) {
+    give(keys, state::expect);
+  }
+
+  private static void give(List<byte[]> keys, KeysTaker taker) {
     var bytes = new ByteWriter();
     int[] offsets = new int[keys.size()];
     for (int i = 0; i < offsets.length; i++) {
@@ -67,7 +79,7 @@ final class StateRig {
     }
     int[] lengths = keys.stream().mapToInt(key -> key.length).toArray();
     long[] hashes = keys.stream().mapToLong(Runs::hash).toArray();
-    state.prefetch(bytes.array(), offsets, lengths, hashes, offsets.length);
+    taker.take(bytes.array(), offsets, lengths, hashes, offsets.length);
   }
 
   static void select(KeyedState state, byte[] key) {

@@ -73,6 +73,11 @@ final class BlockCursor extends CellCursor {
     return false;
   }
 
+  boolean startsAfter(long wanted) {
+    return in.limit() - blockStart >= Long.BYTES
+        && Long.compareUnsigned(LittleEndian.getLong(bytes, blockStart), wanted) > 0;
+  }
+
   boolean isAtLast() {
     return in.remaining() == 0;
   }

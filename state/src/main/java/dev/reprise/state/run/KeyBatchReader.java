@@ -1,10 +1,12 @@
 package dev.reprise.state.run;
 
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.state.memory.SharedBlocks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,16 @@ public final class KeyBatchReader {
   /** Stands for the cell of a key that was left out. */
   private static final StoredCell UNREAD = new StoredCell(0, new byte[0], 0, -1, 0);
 
+  /** One distant read costs as much as thousands of quick ones, so it is remembered this long. */
+  private static final long WARY_NANOS = 2_000_000_000;
+
+  // In place of a block's length: the filter rules the key out, or its index has just been cached.
+  private static final int RULED_OUT = -1;
+  private static final int LOOK_AGAIN = -2;
+
   private final Reads reads;
+  private final BlocksAhead ahead = new BlocksAhead(2 * MOST_BYTES);
+  private long distantAt = System.nanoTime() - WARY_NANOS;
   private long bytesRead;
   private int count;
 
@@ -44,8 +55,11 @@ public final class KeyBatchReader {
 
   private OpenRun[] runs = {};
   private int[] partitions = {};
-  private byte[][] indexes = {};
-  private int[] blocks = {};
+  private long[] slots = {};
+  private long[] filterWords = {};
+  private long[] blockStarts = {};
+  private int[] blockLengths = {};
+  private boolean[] tooFar = {};
   private @Nullable StoredCell[] found = {};
 
   // Lists of keys: those not yet settled, those at the current layer, and those with a block to
@@ -53,12 +67,10 @@ public final class KeyBatchReader {
   private int[] pending = {};
   private int[] active = {};
   private int[] passed = {};
+  private int[] distant = {};
 
-  /** Where each read's keys start in {@link #passed}. */
+  /** Where each read's keys start in their list. */
   private int[] readStarts = {};
-
-  @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
-  private long touched;
 
   public KeyBatchReader(Reads reads) {
     this.reads = reads;
@@ -68,7 +80,7 @@ public final class KeyBatchReader {
   public static @Nullable StoredCell find(Layers layers, long hash, byte[] key) throws IOException {
     var lookups = new KeyBatchReader(Reads.inTurn());
     lookups.add(key, 0, key.length, hash);
-    lookups.run(layers);
+    lookups.run(layers, true);
     return lookups.found(0);
   }
 
@@ -76,7 +88,6 @@ public final class KeyBatchReader {
     Arrays.fill(keys, 0, count, null);
     Arrays.fill(runs, 0, count, null);
     Arrays.fill(copies, 0, count, null);
-    Arrays.fill(indexes, 0, count, null);
     Arrays.fill(found, 0, count, null);
     count = 0;
   }
@@ -110,8 +121,12 @@ public final class KeyBatchReader {
     nextLayers = new int[capacity];
     runs = new OpenRun[capacity];
     partitions = new int[capacity];
-    indexes = new byte[capacity][];
-    blocks = new int[capacity];
+    slots = new long[capacity];
+    filterWords = new long[capacity];
+    blockStarts = new long[capacity];
+    blockLengths = new int[capacity];
+    tooFar = new boolean[capacity];
+    distant = new int[capacity];
     found = new StoredCell[capacity];
     pending = new int[capacity];
     active = new int[capacity];
@@ -124,7 +139,7 @@ public final class KeyBatchReader {
     void take(byte[] key, int offset, int length, long hash, @Nullable StoredCell cell);
   }
 
-  /** Gives each key that was settled, as the first always is, and a copy of each other. */
+  /** Gives each key that was settled, and a copy of each other. */
   @SuppressWarnings("ReferenceEquality")
   public void forEach(Result result, ObjLongConsumer<byte[]> leftOut) {
     for (int k = 0; k < count; k++) {
@@ -151,8 +166,17 @@ public final class KeyBatchReader {
     return cell == null || cell.isEmpty() ? null : cell;
   }
 
-  /** Leaves out the keys whose blocks would take it beyond a few megabytes. */
-  public void run(Layers layers) throws IOException {
+  /** Whether any read has lately gone to a distant store. */
+  public boolean hasReadDistant() {
+    return System.nanoTime() - distantAt < WARY_NANOS;
+  }
+
+  /**
+   * Leaves out the keys whose blocks would take it beyond a few megabytes, but never the first.
+   * Unless it {@code waits}, it also leaves out any whose block is in a distant store, and starts
+   * to read that.
+   */
+  public void run(Layers layers, boolean waits) throws IOException {
     bytesRead = 0;
     List<Layer> list = layers.list();
     for (int k = 0; k < count; k++) {
@@ -165,9 +189,7 @@ public final class KeyBatchReader {
         int size = locate(list.get(depth), select(unsettled, depth));
         passes = filter(size, passes);
       }
-      findBlocks(passes);
-      passes = keepAffordable(passes);
-      readBlocks(passes);
+      readBlocks(passes, waits);
       unsettled = 0;
       for (int i = 0; i < passes; i++) {
         int k = passed[i];
@@ -191,7 +213,7 @@ public final class KeyBatchReader {
     return size;
   }
 
-  /** Finds each active key's partition and its index, and keeps the keys that have one. */
+  /** Finds each active key's partition, and keeps the keys that have one. */
   private int locate(Layer layer, int size) throws IOException {
     int kept = 0;
     for (int i = 0; i < size; i++) {
@@ -219,7 +241,6 @@ public final class KeyBatchReader {
       active[kept] = k;
       kept += partitions[k] < 0 ? 0 : 1;
     }
-    findIndexes(kept);
     return kept;
   }
 
@@ -234,54 +255,47 @@ public final class KeyBatchReader {
     return true;
   }
 
-  private void findIndexes(int size) throws IOException {
-    List<Integer> missing = null;
-    for (int i = 0; i < size; i++) {
-      int k = active[i];
-      byte[] index = runs[k].cachedIndex(partitions[k]);
-      if (index != null) {
-        indexes[k] = index;
-      } else if (missing == null || !samePartition(k, active[missing.getLast()])) {
-        missing = missing == null ? new ArrayList<>() : missing;
-        missing.add(i);
-      }
-    }
-    if (missing != null) {
-      readIndexes(missing, size);
-    }
-  }
-
-  /** Each read also serves the keys after its own that are in the same partition. */
-  private void readIndexes(List<Integer> missing, int size) throws IOException {
-    reads.run(
-        missing.size(),
-        (m, _) -> {
-          int first = active[missing.get(m)];
-          byte[] index = runs[first].index(partitions[first]);
-          for (int i = missing.get(m);
-              i < (m + 1 < missing.size() ? missing.get(m + 1) : size);
-              i++) {
-            if (samePartition(active[i], first)) {
-              indexes[active[i]] = index;
-            }
-          }
-        });
-  }
-
   private boolean samePartition(int k, int other) {
     return runs[k] == runs[other] && partitions[k] == partitions[other];
   }
 
-  /** Adds the active keys that pass their filter to {@link #passed}, and parks them. */
-  private int filter(int size, int passesBefore) {
+  /** Finds the blocks of the active keys that pass their filter, and adds those to the passed. */
+  private int filter(int size, int passesBefore) throws IOException {
     int passes = passesBefore;
-    for (int i = 0; i < size; i++) {
-      blocks[active[i]] = PartitionIndex.filterOffset(indexes[active[i]], hashes[active[i]]);
-    }
-    for (int i = 0; i < size; i++) {
-      int k = active[i];
-      passed[passes] = k;
-      passes += PartitionIndex.passes(indexes[k], blocks[k], hashes[k]) ? 1 : 0;
+    for (int left = size; left > 0; ) {
+      int missing = 0;
+      synchronized (SharedBlocks.guard()) {
+        for (int i = 0; i < left; i++) {
+          int k = active[i];
+          runs[k].probes++;
+          slots[k] = runs[k].indexes.slot(partitions[k]);
+        }
+        for (int i = 0; i < left; i++) {
+          int k = active[i];
+          filterWords[k] = slots[k] == 0 ? 0 : PackedIndex.filterWord(slots[k], hashes[k]);
+        }
+        int first = passes;
+        for (int i = 0; i < left; i++) {
+          int k = active[i];
+          passed[passes] = k;
+          passes += RunFormat.passes(filterWords[k], hashes[k]) ? 1 : 0;
+          active[missing] = k;
+          missing += slots[k] == 0 ? 1 : 0;
+        }
+        for (int i = first; i < passes; i++) {
+          findBlock(passed[i]);
+        }
+      }
+      readIndexes(missing);
+      left = 0;
+      for (int i = 0; i < missing; i++) {
+        int k = active[i];
+        if (blockLengths[k] == LOOK_AGAIN) {
+          active[left++] = k;
+        } else if (blockLengths[k] != RULED_OUT) {
+          passed[passes++] = k;
+        }
+      }
     }
     for (int i = passesBefore; i < passes; i++) {
       nextLayers[passed[i]] = ~nextLayers[passed[i]];
@@ -289,90 +303,182 @@ public final class KeyBatchReader {
     return passes;
   }
 
-  private void findBlocks(int passes) {
-    for (int i = 0; i < passes; i++) {
-      int k = passed[i];
-      blocks[k] =
-          PartitionIndex.guess(indexes[k], runs[k].directory.fraction(partitions[k], hashes[k]));
-    }
-    long sum = 0;
-    for (int i = 0; i < passes; i++) {
-      sum += PartitionIndex.firstHash(indexes[passed[i]], blocks[passed[i]]);
-    }
-    touched = sum;
-    for (int i = 0; i < passes; i++) {
-      int k = passed[i];
-      blocks[k] = PartitionIndex.blockOf(indexes[k], hashes[k], blocks[k]);
-    }
+  private void findBlock(int k) {
+    RunDirectory directory = runs[k].directory;
+    int partition = partitions[k];
+    long block =
+        PackedIndex.blockOf(
+            slots[k],
+            hashes[k] - directory.firstHash(partition),
+            directory.fraction(partition, hashes[k]),
+            directory.cellBytes(partition));
+    blockStarts[k] = directory.start(partition) + (block >>> 32);
+    blockLengths[k] = (int) block;
   }
 
-  private int keepAffordable(int passes) {
-    int kept = 0;
-    for (int i = 0; i < passes; i++) {
-      int k = passed[i];
-      boolean shared = kept > 0 && sameBlock(k, passed[kept - 1]);
-      int bytes = shared ? 0 : distance(k, 0) - distance(k, 1);
-      if (shared || k == 0 || bytesRead + bytes <= MOST_BYTES) {
-        bytesRead += bytes;
-        passed[kept++] = k;
-      } else {
-        found[k] = UNREAD;
-      }
-    }
-    return kept;
+  private void findBlock(int k, byte[] index) {
+    RunDirectory directory = runs[k].directory;
+    int guess = PartitionIndex.guess(index, directory.fraction(partitions[k], hashes[k]));
+    int block = PartitionIndex.blockOf(index, hashes[k], guess);
+    int distance = PartitionIndex.distance(index, block);
+    blockStarts[k] = directory.indexStart(partitions[k]) - distance;
+    blockLengths[k] = distance - PartitionIndex.distance(index, block + 1);
   }
 
-  private boolean sameBlock(int k, int other) {
-    return samePartition(k, other) && blocks[k] == blocks[other];
+  /** Each read also serves the active keys after its own that are in the same partition. */
+  private void readIndexes(int size) throws IOException {
+    reads.run(
+        group(active, size, this::samePartition),
+        (read, _) -> {
+          int first = active[readStarts[read]];
+          byte[] index = runs[first].load(partitions[first]);
+          for (int i = readStarts[read]; i < readStarts[read + 1]; i++) {
+            int k = active[i];
+            if (index != null && PartitionIndex.mayHold(index, hashes[k])) {
+              findBlock(k, index);
+            } else {
+              blockLengths[k] = index == null ? LOOK_AGAIN : RULED_OUT;
+            }
+          }
+        });
   }
 
-  private void readBlocks(int passes) throws IOException {
+  private interface Joiner {
+    boolean joins(int k, int before);
+  }
+
+  /** Cuts a list of keys into reads, and returns their number. */
+  private int group(int[] list, int size, Joiner joiner) {
     int readCount = 0;
-    for (int i = 0; i < passes; i++) {
-      if (i == 0 || !follows(passed[i], passed[i - 1])) {
+    for (int i = 0; i < size; i++) {
+      if (i == 0 || !joiner.joins(list[i], list[i - 1])) {
         readStarts[readCount++] = i;
       }
     }
-    readStarts[readCount] = passes;
-    reads.run(readCount, this::read);
+    readStarts[readCount] = size;
+    return readCount;
+  }
+
+  /** Reads from a distant store go on while the others are done. */
+  private void readBlocks(int passes, boolean waits) throws IOException {
+    int near = 0;
+    int far = 0;
+    for (int i = 0; i < passes; i++) {
+      int k = passed[i];
+      tooFar[k] = false;
+      boolean isFar = runs[k].source.isDistant() || startedFor(k) != null;
+      if (isFar && !waits) {
+        distantAt = System.nanoTime();
+        ahead.start(runs[k], blockStarts[k], blockLengths[k]);
+        found[k] = UNREAD;
+      } else if (!afford(k, i == 0 ? -1 : passed[i - 1])) {
+        found[k] = UNREAD;
+      } else if (isFar) {
+        distant[far++] = k;
+      } else {
+        active[near++] = k;
+      }
+    }
+    List<DistantRead> started = far == 0 ? List.of() : startDistantReads(far);
+    reads.run(group(active, near, this::follows), this::readNear);
+    for (DistantRead read : started) {
+      int first = distant[read.from];
+      runs[first].source.read(
+          read.bytes,
+          blockStarts[first],
+          span(distant, read.from, read.to),
+          bytes -> seek(distant, read.from, read.to, bytes));
+      ahead.forget(runs[first], blockStarts[first], blockLengths[first]);
+    }
+    for (int i = 0; i < passes; i++) {
+      if (tooFar[passed[i]]) {
+        readExactly(passed[i]);
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean afford(int k, int before) {
+    if (before >= 0
+        && found[before] != UNREAD
+        && runs[k] == runs[before]
+        && blockStarts[k] == blockStarts[before]) {
+      return true;
+    }
+    boolean affordable = k == 0 || bytesRead + blockLengths[k] <= MOST_BYTES;
+    bytesRead += affordable ? blockLengths[k] : 0;
+    return affordable;
+  }
+
+  private @Nullable Future<byte[]> startedFor(int k) {
+    return ahead.get(runs[k], blockStarts[k], blockLengths[k]);
+  }
+
+  private record DistantRead(int from, int to, Future<byte[]> bytes) {}
+
+  private List<DistantRead> startDistantReads(int size) {
+    distantAt = System.nanoTime();
+    int readCount =
+        group(
+            distant,
+            size,
+            (k, before) ->
+                follows(k, before) && startedFor(k) == null && startedFor(before) == null);
+    var started = new ArrayList<DistantRead>();
+    for (int read = 0; read < readCount; read++) {
+      int from = readStarts[read];
+      int to = readStarts[read + 1];
+      int first = distant[from];
+      Future<byte[]> bytes = startedFor(first);
+      if (bytes == null) {
+        bytes = runs[first].source.readAhead(blockStarts[first], span(distant, from, to));
+      }
+      started.add(new DistantRead(from, to, bytes));
+    }
+    return started;
   }
 
   private boolean follows(int k, int before) {
     return samePartition(k, before)
-        && blocks[k] >= blocks[before]
-        && distance(before, 1) - distance(k, 0) <= MAX_GAP_BYTES;
+        && blockStarts[k] >= blockStarts[before]
+        && blockStarts[k] - blockStarts[before] - blockLengths[before] <= MAX_GAP_BYTES;
   }
 
-  /** How far before its index a key's block starts, or with {@code after} of 1 ends. */
-  private int distance(int k, int after) {
-    return PartitionIndex.distance(indexes[k], blocks[k] + after);
+  /** The length of the read that has the blocks of some keys in a list. */
+  private int span(int[] list, int from, int to) {
+    return (int) (blockStarts[list[to - 1]] - blockStarts[list[from]]) + blockLengths[list[to - 1]];
   }
 
-  private void read(int read, ByteWriter scratch) throws IOException {
+  private void readNear(int read, ByteWriter scratch) throws IOException {
     int from = readStarts[read];
     int to = readStarts[read + 1];
-    int first = passed[from];
-    int distance = distance(first, 0);
-    int length = distance - distance(passed[to - 1], 1);
-    OpenRun run = runs[first];
-    long start = run.directory.indexStart(partitions[first]) - distance;
-    run.source.read(
-        start,
+    int length = span(active, from, to);
+    runs[active[from]].source.read(
+        blockStarts[active[from]],
         length > ByteWriter.ORDINARY_BYTES ? new byte[length] : scratch.reserve(length),
         length,
-        bytes -> {
-          var cells = new BlockCursor();
-          for (int i = from; i < to; i++) {
-            int k = passed[i];
-            int at = distance - distance(k, 0);
-            int blockBytes = distance(k, 0) - distance(k, 1);
-            if (i == from || blocks[k] != blocks[passed[i - 1]]) {
-              RunFormat.verify(bytes, at, blockBytes, start + at);
-              cells.reset(bytes, at, blockBytes);
-            }
-            found[k] = cells.seek(hashes[k], keys[k], offsets[k], lengths[k]) ? cells.copy() : null;
-          }
-          return bytes;
-        });
+        bytes -> seek(active, from, to, bytes));
+  }
+
+  /** Looks for some keys of a list in the read that has their blocks. */
+  private byte[] seek(int[] list, int from, int to, byte[] bytes) {
+    var cells = new BlockCursor();
+    for (int i = from; i < to; i++) {
+      int k = list[i];
+      int at = (int) (blockStarts[k] - blockStarts[list[from]]);
+      if (i == from || blockStarts[k] != blockStarts[list[i - 1]]) {
+        RunFormat.verify(bytes, at, blockLengths[k], blockStarts[k]);
+        cells.reset(bytes, at, blockLengths[k]);
+      }
+      found[k] = cells.seek(hashes[k], keys[k], offsets[k], lengths[k]) ? cells.copy() : null;
+      tooFar[k] = found[k] == null && cells.startsAfter(hashes[k]);
+    }
+    return bytes;
+  }
+
+  /** For the few keys that a {@link PackedIndex} has sent one block too far. */
+  private void readExactly(int k) throws IOException {
+    findBlock(k, runs[k].readIndex(partitions[k]));
+    runs[k].source.read(blockStarts[k], blockLengths[k], bytes -> seek(new int[] {k}, 0, 1, bytes));
   }
 }

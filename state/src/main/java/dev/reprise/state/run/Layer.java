@@ -70,7 +70,7 @@ public final class Layer {
       open(run);
       int partition = opened(run).directory.partitionOf(hash);
       if (partition >= 0) {
-        opened(run).index(partition);
+        var _ = opened(run).load(partition);
       }
     }
   }

@@ -1,25 +1,30 @@
 package dev.reprise.state.run;
 
+import dev.reprise.state.memory.SharedBlocks;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** A run whose directory has been read, with those of its indexes that are cached. Thread-safe. */
 final class OpenRun {
+  /** Lookups come in batches, so a younger run is taken to be this old. */
+  private static final long LEAST_AGE_NANOS = 200_000_000;
+
   final RunSource source;
   final RunDirectory directory;
 
   /** Changed only by the cache. */
-  final AtomicReferenceArray<byte @Nullable []> indexes;
+  final RunIndexes indexes;
 
-  /** Which indexes have been used since the cache last looked. Races cost only accuracy. */
-  final boolean[] used;
+  /** How often a filter has been wanted. Races cost only accuracy. */
+  long probes;
 
-  /** Whether the cache takes no more of its indexes. Only the cache uses it. */
+  // Only the cache uses these: whether it takes no more of its indexes, and where it lists it.
   boolean closed;
+  int position;
 
   private final IndexCache cache;
+  private final long openedNanos = System.nanoTime();
 
   /** Whether an index has been read alone since the summary last was. */
   private volatile boolean missed;
@@ -28,42 +33,68 @@ final class OpenRun {
     this.source = source;
     this.directory = directory;
     this.cache = cache;
-    indexes = new AtomicReferenceArray<>(directory.partitions());
-    used = new boolean[directory.partitions()];
+    indexes = new RunIndexes(directory);
   }
 
-  /** The directory, and the places for indexes. */
-  long ownBytes() {
-    return (RunFormat.DIRECTORY_ROW_BYTES + 5L) * used.length
-        + (long) RunFormat.DIRECTORY_ROW_BYTES * directory.timerBlocks();
+  /** How often each byte of its indexes spares a read. */
+  double heat(long nowNanos) {
+    return probes / (directory.indexBytes() + 1.0) / (nowNanos - openedNanos + LEAST_AGE_NANOS);
   }
 
-  byte @Nullable [] cachedIndex(int partition) {
-    used[partition] = true;
-    return indexes.get(partition);
+  boolean isCached(int partition) {
+    return indexes.slot(partition) != 0;
   }
 
-  /** A reader of one key needs one index, so the summary waits for a second miss. */
-  byte[] index(int partition) throws IOException {
-    if (missed && cachedIndex(partition) == null) {
+  /** False only if the partition's filter rules the hash out. */
+  boolean mayHold(int partition, long hash) throws IOException {
+    probes++;
+    while (true) {
+      synchronized (SharedBlocks.guard()) {
+        long slot = indexes.slot(partition);
+        if (slot != 0) {
+          return RunFormat.passes(PackedIndex.filterWord(slot, hash), hash);
+        }
+      }
+      byte[] index = load(partition);
+      if (index != null) {
+        return PartitionIndex.mayHold(index, hash);
+      }
+    }
+  }
+
+  /**
+   * Offers an index to the cache. A reader of one key needs one index, so the summary waits for a
+   * second miss.
+   *
+   * @return the index as it is stored, or null if it was not read alone and is cached now
+   */
+  byte @Nullable [] load(int partition) throws IOException {
+    if (missed) {
       readSummary(partition);
     }
-    byte[] index = cachedIndex(partition);
-    if (index == null) {
-      missed = directory.summaryBytes() > 0;
-      long start = directory.indexStart(partition);
-      long cellBytes = start - directory.start(partition);
-      int length = (int) (directory.end(partition) - start);
-      index = source.read(start, length, bytes -> PartitionIndex.verify(bytes, start, cellBytes));
-      cache.offer(this, partition, index);
+    if (isCached(partition)) {
+      return null;
     }
+    missed = directory.summaryBytes() > 0;
+    byte[] index = readIndex(partition);
+    cache.offer(this, partition, index);
     return index;
+  }
+
+  /** Reads an index as it is stored. */
+  byte[] readIndex(int partition) throws IOException {
+    long start = directory.indexStart(partition);
+    int length = (int) (directory.end(partition) - start);
+    return source.read(
+        start,
+        length,
+        bytes -> PartitionIndex.verify(bytes, start, directory.cellBytes(partition)));
   }
 
   /** Caches every index, if there is a summary and room for it, and {@code wanted} is missing. */
   synchronized void readSummary(int wanted) throws IOException {
     int length = directory.summaryBytes();
-    if (length > 0 && indexes.get(wanted) == null && cache.hasRoom(used.length, length)) {
+    if (length > 0 && !isCached(wanted) && cache.hasRoom(directory.partitions(), length)) {
       byte[][] all = source.read(directory.summaryStart(), length, this::split);
       for (int partition = 0; partition < all.length; partition++) {
         cache.offer(this, partition, all[partition]);

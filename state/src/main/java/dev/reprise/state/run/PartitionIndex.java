@@ -29,18 +29,16 @@ final class PartitionIndex {
   }
 
   static boolean mayHold(byte[] index, long hash) {
-    return passes(index, filterOffset(index, hash), hash);
+    int at = filterStart(index) + 8 * RunFormat.filterWord(hash, filterWords(index));
+    return RunFormat.passes(LittleEndian.getLong(index, at), hash);
   }
 
-  /** Where the filter's word for a hash is. */
-  static int filterOffset(byte[] index, long hash) {
-    int filter = 4 + blocks(index) * RunFormat.INDEX_ROW_BYTES;
-    int words = (index.length - RunFormat.CHECK_BYTES - filter) >> 3;
-    return filter + 8 * RunFormat.filterWord(hash, words);
+  static int filterStart(byte[] index) {
+    return 4 + blocks(index) * RunFormat.INDEX_ROW_BYTES;
   }
 
-  static boolean passes(byte[] index, int filterOffset, long hash) {
-    return (RunFormat.filterBits(hash) & ~LittleEndian.getLong(index, filterOffset)) == 0;
+  static int filterWords(byte[] index) {
+    return (index.length - RunFormat.CHECK_BYTES - filterStart(index)) >> 3;
   }
 
   /** The last block that starts at or before the hash, or else the first, sought from a guess. */

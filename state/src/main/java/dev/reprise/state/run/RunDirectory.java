@@ -18,6 +18,7 @@ final class RunDirectory {
   private final long[] indexStarts;
   private final long[] lastTimes;
   private final long[] lastHashes;
+  private final long indexBytes;
   private final int summaryBytes;
   final boolean hasCopies;
 
@@ -98,7 +99,7 @@ final class RunDirectory {
       starts[partitions + i] = in.readFixedLong();
     }
     starts[starts.length - 1] = trailer.summary ? in.readFixedLong() : trailer.start;
-    long indexBytes = 0;
+    long allIndexes = 0;
     for (int i = 0; i < starts.length - 1; i++) {
       long middle = i < partitions ? indexStarts[i] : starts[i];
       if (starts[i] < 0
@@ -107,12 +108,18 @@ final class RunDirectory {
           || starts[i + 1] - starts[i] > RunFormat.MAX_READ_BYTES) {
         throw new Malformed("its directory is out of order");
       }
-      indexBytes += i < partitions && trailer.summary ? starts[i + 1] - middle : 0;
+      allIndexes += i < partitions ? starts[i + 1] - middle : 0;
     }
-    if (indexBytes != trailer.start - summaryStart() || indexBytes > RunFormat.MAX_READ_BYTES) {
+    indexBytes = allIndexes;
+    long summary = trailer.summary ? allIndexes : 0;
+    if (summary != trailer.start - summaryStart() || summary > RunFormat.MAX_READ_BYTES) {
       throw new Malformed("its summary does not fit it");
     }
-    summaryBytes = (int) indexBytes;
+    summaryBytes = (int) summary;
+  }
+
+  long indexBytes() {
+    return indexBytes;
   }
 
   long summaryStart() {
@@ -141,6 +148,14 @@ final class RunDirectory {
             ? firstHashes[partition + 1] - first
             : first - firstHashes[Math.max(0, partition - 1)];
     return (float) ((hash - first) >>> 1) / ((span >>> 1) + 1f);
+  }
+
+  long firstHash(int partition) {
+    return firstHashes[partition];
+  }
+
+  int cellBytes(int partition) {
+    return (int) (indexStarts[partition] - starts[partition]);
   }
 
   long start(int partition) {

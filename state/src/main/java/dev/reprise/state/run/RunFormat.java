@@ -74,6 +74,10 @@ final class RunFormat {
     return (int) (((hash & 0xFFFFFFFFL) * words) >>> 32);
   }
 
+  static boolean passes(long filterWord, long hash) {
+    return (filterBits(hash) & ~filterWord) == 0;
+  }
+
   static long filterBits(long hash) {
     long mixed = hash * 0x9E3779B97F4A7C15L;
     return 1L << (mixed >>> 58)

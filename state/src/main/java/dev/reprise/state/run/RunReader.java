@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,22 +82,17 @@ public final class RunReader {
     }
   }
 
-  /** What it has read and still holds, or null if it has read nothing. */
-  public @Nullable RunIndexes indexes() {
+  /** Hands over what it has read and still holds, or null if it has read nothing. */
+  public @Nullable RunIndexes takeIndexes() {
     OpenRun known = opened;
-    return known == null ? null : new RunIndexes(known);
+    return known == null ? null : indexes.take(known);
   }
 
   /** Starts from what another reader of the same run had read. Call it before any read. */
   public synchronized void inherit(RunIndexes read) {
     var known = new OpenRun(source, read.directory, indexes);
     indexes.opened(known);
-    for (int partition = 0; partition < read.indexes.length; partition++) {
-      byte[] index = read.indexes[partition];
-      if (index != null) {
-        indexes.offer(known, partition, index);
-      }
-    }
+    indexes.inherit(known, read);
     opened = known;
   }
 
@@ -125,7 +122,7 @@ public final class RunReader {
     OpenRun run = open();
     int last = run.directory.partitionOf(wanted.last());
     for (int i = Math.max(0, run.directory.partitionOf(wanted.first())); i <= last; i++) {
-      if (PartitionIndex.mayHold(run.index(i), PartKeys.filterMark(ownerHash))) {
+      if (run.mayHold(i, PartKeys.filterMark(ownerHash))) {
         return true;
       }
     }
@@ -183,7 +180,7 @@ public final class RunReader {
       nextPartition = Math.max(0, directory.partitionOf(wanted.first()));
       lastPartition = wanted.isEmpty() ? -1 : directory.partitionOf(wanted.last());
       if (nextPartition == lastPartition) {
-        readBlocks(run.index(lastPartition), directory.indexStart(nextPartition++));
+        readBlocks(run.readIndex(lastPartition), directory.indexStart(nextPartition++));
       }
     }
 
@@ -295,6 +292,9 @@ public final class RunReader {
     private int nextBlock = -1;
     private long time;
 
+    /** The next block, if it comes from a distant store. */
+    private @Nullable Future<byte[]> ahead;
+
     private TimerCursor(Timer from) {
       head = from;
     }
@@ -356,17 +356,24 @@ public final class RunReader {
         return false;
       }
       long start = directory.timerStart(nextBlock);
+      int length = (int) (directory.timerStart(nextBlock + 1) - start);
+      UnaryOperator<byte[]> check =
+          bytes -> {
+            RunFormat.verify(bytes, 0, length, start);
+            return bytes;
+          };
       byte[] block =
-          source.read(
-              start,
-              (int) (directory.timerStart(nextBlock + 1) - start),
-              bytes -> {
-                RunFormat.verify(bytes, 0, bytes.length, start);
-                return bytes;
-              });
+          ahead == null
+              ? source.read(start, length, check)
+              : source.read(ahead, start, length, check);
       in.reset(block, 0, block.length - RunFormat.CHECK_BYTES);
       time = 0;
       nextBlock++;
+      ahead =
+          source.isDistant() && nextBlock < directory.timerBlocks()
+              ? source.readAhead(
+                  start + length, (int) (directory.timerStart(nextBlock + 1) - start - length))
+              : null;
       return true;
     }
   }

@@ -31,7 +31,7 @@ public final class RunWriter {
   private static final int TIMER_HEAD_BYTES = 13;
 
   /** A run has a summary if its indexes are no more than one part in this many. */
-  private static final int SUMMARY_SHARE = 64;
+  private static final int SUMMARY_SHARE = 16;
 
   private static final int FEWEST_TO_SUMMARIZE = 4;
 

@@ -1,0 +1,148 @@
+package dev.reprise.state;
+
+import static dev.reprise.state.StateRig.KEY_GROUPS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.store.Checked;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.upload.Uploads;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** State that is larger than memory, or than the disk, in a store that answers late. */
+class DistantStateTest {
+  private static final int MIB = 1 << 20;
+  private static final int KEYS = 20_000;
+
+  private final MemoryStore objects = new MemoryStore();
+  private final AtomicInteger reads = new AtomicInteger();
+  private volatile long latencyMillis;
+
+  /** Reads wait for it. */
+  private volatile CompletableFuture<?> gate = CompletableFuture.completedFuture(0);
+
+  private final Store store =
+      (Store)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {Store.class},
+              (_, method, arguments) -> {
+                if (method.getName().equals("read")) {
+                  reads.incrementAndGet();
+                  gate.join();
+                  Thread.sleep(latencyMillis);
+                }
+                try {
+                  return method.invoke(objects, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              });
+
+  private static Cell cell(int number) {
+    var value = new byte[300];
+    new Random(number).nextBytes(value);
+    return new Cell(("key" + number).getBytes(UTF_8), value, number);
+  }
+
+  /** One layer of small runs. */
+  private List<Run> written() {
+    try (var engine = new StateEngine(objects, null, 24 * MIB, 0);
+        var state = StateRig.open(engine, List.of())) {
+      IntStream.range(0, KEYS).forEach(i -> StateRig.put(state, cell(i)));
+      return state.snapshot(1).join();
+    }
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(2);
+    }
+  }
+
+  /** Loads every index, and shows that the store is slow. */
+  private void learnThatItIsDistant(StateEngine engine, KeyedState state) {
+    StateRig.prefetch(state, IntStream.range(-3000, 0).mapToObj(i -> cell(i).key()).toList());
+    engine.preloads.close();
+    latencyMillis = 2;
+    IntStream.range(KEYS - 5, KEYS).forEach(i -> StateRig.get(state, cell(i).key()));
+    assertThat(state.readsSlowly()).isTrue();
+    reads.set(0);
+  }
+
+  @Test
+  void expectedKeysAreReadWhileTheTaskGoesOnAndAreStillTheNewest() throws Exception {
+    try (var engine = new StateEngine(store, null, 2 * MIB, 0);
+        var state = StateRig.open(engine, written())) {
+      learnThatItIsDistant(engine, state);
+      gate = new CompletableFuture<>();
+      StateRig.expect(state, IntStream.range(0, 100).mapToObj(i -> cell(i).key()).toList());
+      await(() -> reads.get() >= 90); // A few keys share a block.
+      gate.complete(null);
+
+      var changed = new Cell(cell(7).key(), new byte[] {7}, 7);
+      StateRig.put(state, changed);
+      for (int i = 0; i < 100; i++) {
+        assertThat(StateRig.get(state, cell(i).key())).isEqualTo(i == 7 ? changed : cell(i));
+      }
+      assertThat(reads.get()).isLessThan(110);
+    }
+  }
+
+  @Test
+  void theCellsOfTimersAreReadBeforeTheyAreDue() throws Exception {
+    try (var engine = new StateEngine(store, null, 2 * MIB, 0);
+        var state = StateRig.open(engine, written())) {
+      learnThatItIsDistant(engine, state);
+      var key = new ByteWriter();
+      assertThat(state.firstDue(0, key)).isZero();
+      await(() -> reads.get() >= 200);
+      for (int i = 0; i < 1500; i++) {
+        assertThat(state.firstDue(i, key)).isEqualTo(i);
+        assertThat(StateRig.get(state, key.toArray())).isEqualTo(cell(i));
+        StateRig.put(state, new Cell(key.toArray(), null, KeyedState.NO_WAKE));
+        assertThat(state.firstDue(i, key)).isEqualTo(KeyedState.NO_WAKE);
+      }
+    }
+  }
+
+  @Test
+  void theRunsOfManyTasksThatWaitForTheStoreTakeAnEighthOfMemory() throws Exception {
+    var recovered = new CompletableFuture<Void>();
+    var waitingBytes = new AtomicLong();
+    Uploads uploads = StateRig.uploadsTo(objects);
+    Uploads stalled =
+        (priority, name, content) -> {
+          waitingBytes.addAndGet(Checked.length(content));
+          return recovered.thenCompose(_ -> uploads.put(priority, name, content));
+        };
+    try (var engine = new StateEngine(objects, null, 32 * MIB, 0)) {
+      var states = new ArrayList<KeyedState>();
+      var snapshots = new ArrayList<CompletableFuture<?>>();
+      for (int task = 0; task < 20; task++) {
+        KeyedState state = engine.open(StateRig.spec(stalled, 0, KEY_GROUPS - 1, List.of()));
+        IntStream.range(0, 2000).forEach(i -> StateRig.put(state, cell(i)));
+        states.add(state);
+      }
+      states.forEach(state -> snapshots.add(state.snapshot(1)));
+      await(() -> engine.flushBuffers.isAwaited() || waitingBytes.get() > 4 * MIB);
+      assertThat(waitingBytes.get()).isLessThanOrEqualTo(4 * MIB);
+      recovered.complete(null);
+      snapshots.forEach(CompletableFuture::join);
+      states.forEach(KeyedState::close);
+    }
+  }
+}
