@@ -77,6 +77,9 @@ final class LayerStack {
    */
   private boolean hasUnnamedPiece;
 
+  /** Whether it is closed, and has no snapshot under way. */
+  private boolean hasNamedItsLast;
+
   /** The end of the task's flushes and snapshots, which happen one after another. */
   private CompletableFuture<?> tail = CompletableFuture.completedFuture(0);
 
@@ -410,6 +413,7 @@ final class LayerStack {
         if (ended) {
           compactIfDue();
         }
+        deleteUnnamedOnceIdle();
       }
     }
   }
@@ -435,6 +439,24 @@ final class LayerStack {
   /** Stops background work, and runs {@code then} once no generation is being read. */
   void close(Runnable then) {
     open.close();
-    var _ = tail.whenComplete((_, _) -> then.run());
+    var _ =
+        tail.whenComplete((_, _) -> {
+          then.run();
+          synchronized (this) {
+            hasNamedItsLast = true;
+            deleteUnnamedOnceIdle();
+          }
+        });
+  }
+
+  /**
+   * The collector would wait for the end of the attempt, which a task that moves does not bring.
+   */
+  private void deleteUnnamedOnceIdle() {
+    if (hasNamedItsLast && running.isEmpty()) {
+      replaced.addAll(view.layers.runs());
+      open.deleteUnnamed(replaced);
+      replaced.clear();
+    }
   }
 }

@@ -85,9 +85,9 @@ final class OpenRuns {
       handle.release(true);
     } else {
       handles.put(reader, handle);
-      if (!named) {
-        unnamed.add(reader);
-      }
+    }
+    if (!named) {
+      unnamed.add(reader);
     }
     return reader;
   }
@@ -150,7 +150,13 @@ final class OpenRuns {
       handle.release(unnamed.contains(run));
     });
     handles.clear();
-    unnamed.clear();
+  }
+
+  /** Deletes those of a closed task's last runs that no snapshot has named, since none now will. */
+  synchronized void deleteUnnamed(Collection<RunReader> landed) {
+    retire(landed, Set.of());
+    spared.forEach(this::deleteLater);
+    spared.clear();
   }
 
   private <T> T patiently(Outages.Call<T> call) throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.reprise.fixtures.Await;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.WarmRuns;
@@ -114,6 +115,22 @@ class WarmRunsTest {
       first.closeForSuccessor();
       deleteFromTheStore(runs);
 
+      try (var next = StateRig.open(engine, runs)) {
+        verify(next);
+      }
+    }
+  }
+
+  /** The collector would keep those for as long as the attempt goes on, on other nodes. */
+  @Test
+  void aTaskThatLeavesDeletesTheRunsThatNoSnapshotNamed() throws Exception {
+    try (var engine = new StateEngine(store, null, MIB, 0)) {
+      KeyedState leaving = filled(engine);
+      List<Run> runs = leaving.snapshot(1).join();
+      IntStream.range(KEYS, 3 * KEYS).forEach(i -> StateRig.put(leaving, cell(i)));
+      leaving.close();
+
+      Await.eventually("only the snapshot's", () -> store.list("", "").size() == runs.size());
       try (var next = StateRig.open(engine, runs)) {
         verify(next);
       }
