@@ -170,6 +170,11 @@ final class FolderWatch {
     }
   }
 
+  /** For a task that has moved, and whose fellows go on from these snapshots without a restart. */
+  void agreeWith(List<TaskSnapshot> commit) {
+    commit.stream().flatMap(ReadInFolder::partitions).forEach(formerNames::agreeTo);
+  }
+
   private @Nullable ReadSoFar readOf(String name) {
     FollowedFile file = open.get(name);
     return file == null ? null : file.read;

@@ -64,6 +64,17 @@ final class FormerNames {
     }
   }
 
+  /**
+   * Takes a name under which some task had a file open as this one moved. That task goes on with
+   * it, though none of the file has been read and it may since have got another.
+   */
+  void agreeTo(FileRead file) {
+    FileId id = ReadSoFar.of(file).traits().id();
+    if (id.isKnown() && !source.remote) {
+      byInode.putIfAbsent(id.number(), new Former(file.name(), null, -BARRIERS_TO_AGREE));
+    }
+  }
+
   /** Learns what any task had committed of the files that the attempt's first listing shows. */
   void recall(FolderListing first) throws IOException {
     List<String> unknown =

@@ -170,6 +170,9 @@ public final class SourceIntake {
         task -> task.positions().forEach(at -> saved.put(at.nameIn(self.operator()), at)));
     watch =
         !bounded && source instanceof FolderSource folder ? follow(folder, saved, restored) : null;
+    if (watch != null && moved != null) {
+      watch.agreeWith(restored);
+    }
     for (var each : saved.entrySet()) {
       if (names.has(each.getKey())) {
         Position at = each.getValue();
@@ -394,6 +397,11 @@ public final class SourceIntake {
   /** This task's part of all the partitions, from 0 to 1. */
   public double share() {
     return (double) own.size() / Math.max(1, Math.max(own.size(), everyones));
+  }
+
+  /** Whether the whole input is known to have more than one. */
+  public boolean inputHasSeveralPartitions() {
+    return everyones > 1;
   }
 
   /** Whether no partition holds the watermark back, which is so if the task has none. */

@@ -72,21 +72,23 @@ class FeedModelTest {
     }
   }
 
+  /** With those below 0, tasks also move at commits. */
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 12));
+    int count = Integer.getInteger("seeds", 12);
+    return IntStream.range(-count / 2, count);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void batchesOfOneName(int seed) throws IOException {
-    check(seed, "&repeats=new", new Batches(seed % 3 > 0));
+    check(seed, "&repeats=new", new Batches(Math.floorMod(seed, 3) > 0));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void objectsThatAreRenamedOrEqual(int seed) throws IOException {
-    var feed = new Bucket(seed % 4 > 1, seed % 4 == 1);
-    feed.bucket.encrypts = seed % 8 > 3;
+    var feed = new Bucket(Math.floorMod(seed, 4) > 1, Math.floorMod(seed, 4) == 1);
+    feed.bucket.encrypts = Math.floorMod(seed, 8) > 3;
     check(seed, feed.declared ? "&repeats=new" : "", feed);
   }
 
@@ -112,7 +114,10 @@ class FeedModelTest {
     Files.setLastModifiedTime(Files.createDirectory(in.resolve("_old")), FileTime.fromMillis(1));
     assumeThat(Files.getAttribute(in.resolve("_old"), "creationTime"))
         .isNotEqualTo(FileTime.fromMillis(1));
-    check(seed, "&files=*.log&repeats=rotated", new Logs(seed % 3 == 0 ? "_old/" : "", packs));
+    check(
+        seed,
+        "&files=*.log&repeats=rotated",
+        new Logs(Math.floorMod(seed, 3) == 0 ? "_old/" : "", packs));
   }
 
   /** Rotates as logrotate does, while writers add to the new log and to the old ones. */
@@ -390,6 +395,7 @@ class FeedModelTest {
     random = Random.from(new SplittableRandom(seed));
     try (var all = new Followers(in + "?follow=true" + options)) {
       run = all;
+      all.moves = seed < 0 ? new Random(seed) : null;
       run.objects = feed instanceof Bucket objects ? objects.bucket::open : null;
       restart();
       for (step = 1; step <= STEPS; step++) {

@@ -62,8 +62,10 @@ class FollowedFolderModelTest {
 
   private boolean wasAwayInBarrier;
 
+  /** With those below 0, tasks also move at commits. */
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 60));
+    int count = Integer.getInteger("seeds", 60);
+    return IntStream.range(-count / 2, count);
   }
 
   @ParameterizedTest
@@ -75,6 +77,7 @@ class FollowedFolderModelTest {
     boolean staggered = keepsTimesOfBirth();
     try (var all = new Followers(root.resolve("in") + "?follow=true&files=*.log")) {
       followers = all;
+      all.moves = seed < 0 ? new Random(seed) : null;
       restart();
       for (step = 1; step <= 400; step++) {
         if (random.nextInt(3) == 0) {

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,9 @@ final class Followers implements AutoCloseable {
   private int notes;
   private RenamedFiles renamed;
 
+  /** If it is set, it chooses tasks to move to another node at each commit. */
+  Random moves;
+
   Followers(String url) {
     this.url = url;
   }
@@ -84,7 +88,7 @@ final class Followers implements AutoCloseable {
         Dataflow.of(it -> it.read("in", Long.class).untimed().writeTo("out"), Map.of())
             .plan(parallelism, Map.of("in", List.of()));
     for (Plan.Task self : plan.tasks()) {
-      tasks.add(new Task(self));
+      tasks.add(new Task(self, null));
     }
     return this;
   }
@@ -117,7 +121,21 @@ final class Followers implements AutoCloseable {
     }
     committedAttempt = attempt;
     epoch++;
+    for (int index = 0; moves != null && index < tasks.size(); index++) {
+      if (moves.nextInt(3) == 0) {
+        move(index);
+      }
+    }
     return this;
+  }
+
+  /** Opens one task anew from the commit, while the others go on. It must have read no further. */
+  void move(int index) throws IOException {
+    Task old = tasks.get(index);
+    if (old.stepsSinceBarrier == 0) {
+      old.source.close();
+      tasks.set(index, new Task(plan.tasks().get(index), old.intake.leave()));
+    }
   }
 
   /** Leaves in the last commit only what release 0.3.0 noted of the files that it followed. */
@@ -217,8 +235,9 @@ final class Followers implements AutoCloseable {
     private List<String> closed;
     private TaskSnapshot snapshot;
     boolean hasLooked;
+    private int stepsSinceBarrier;
 
-    Task(Plan.Task self) throws IOException {
+    Task(Plan.Task self, SourceIntake.Unsaved moved) throws IOException {
       index = self.index();
       source =
           objects != null
@@ -239,7 +258,11 @@ final class Followers implements AutoCloseable {
                       epoch + (snapshot == null ? 0 : 1),
                       Layout.Kind.SEEN,
                       "" + notes++));
-      seen.recall(store, "p", committedAttempt, epoch);
+      if (moved == null) {
+        seen.recall(store, "p", committedAttempt, epoch);
+      } else {
+        source.carryOn();
+      }
       ledger =
           new Ledger(
               engine,
@@ -254,7 +277,7 @@ final class Followers implements AutoCloseable {
               () -> barrierCameAt != null ? barrierCameAt : System.nanoTime(),
               level));
       source.lister.birth = birth;
-      intake = new SourceIntake(source, self, snapshots, idle, this::apply);
+      intake = new SourceIntake(source, self, snapshots, moved, idle, this::apply);
       intake.start().forEach(at -> positions.put(at.partition(), at));
     }
 
@@ -286,6 +309,7 @@ final class Followers implements AutoCloseable {
 
     void look() throws IOException {
       hasLooked = true;
+      stepsSinceBarrier++;
       intake.beforeBarrier();
       seen.await();
     }
@@ -299,6 +323,7 @@ final class Followers implements AutoCloseable {
     }
 
     Source.Status read(int partition, int limit, long now, boolean passedOver) throws IOException {
+      stepsSinceBarrier++;
       int before = output.size();
       Source.Status status = intake.read(partition, limit, now, () -> passedOver).status();
       intake.counted(partition, output.size() - before);
@@ -333,6 +358,7 @@ final class Followers implements AutoCloseable {
                 null,
                 null,
                 null);
+        stepsSinceBarrier = 0;
         closed = output;
         output = new ArrayList<>();
       }

@@ -73,8 +73,10 @@ class LedgerModelTest {
   private String lineEnd;
   private long clock = 1_000_000;
 
+  /** With those below 0, tasks also move at commits. */
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 36));
+    int count = Integer.getInteger("seeds", 36);
+    return IntStream.range(-count / 2, count);
   }
 
   @ParameterizedTest
@@ -88,13 +90,14 @@ class LedgerModelTest {
     keepsTimesOfBirth = !Files.getAttribute(in, "creationTime").equals(FileTime.fromMillis(clock));
     try (var all = new Followers(in + "?follow=true" + (alwaysNew ? "&repeats=rotated" : ""))) {
       run = all;
+      all.moves = seed < 0 ? new Random(seed) : null;
       run.encoding =
-          switch (seed % 3) {
+          switch (Math.floorMod(seed, 3)) {
             case 0 -> null;
             case 1 -> new Encoding.Csv(',', "n");
             default -> new Encoding.Delimited();
           };
-      if (seed % 2 == 1) {
+      if (Math.floorMod(seed, 2) == 1) {
         bucket = new TestBucket();
         run.objects = bucket::open;
       }
