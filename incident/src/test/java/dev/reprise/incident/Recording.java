@@ -24,6 +24,7 @@ import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.HeldClock;
 import dev.reprise.runtime.Impatience;
 import dev.reprise.runtime.MovingCluster;
+import dev.reprise.runtime.MovingTasks;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Quiescence;
 import dev.reprise.runtime.Report;
@@ -121,6 +122,11 @@ public final class Recording implements AutoCloseable {
   public Recording moving(long seed) {
     cluster = cluster != null ? cluster : new MovingCluster(worker, store, LIMITS, seed);
     return this;
+  }
+
+  /** The attempt, if it is {@link #moving}. */
+  public MovingTasks moves() {
+    return (MovingTasks) deployment;
   }
 
   private PipelineCode codeOfANode() {

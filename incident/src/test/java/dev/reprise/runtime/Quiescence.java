@@ -18,7 +18,7 @@ public final class Quiescence {
       for (TaskRunner runner : runners(deployment)) {
         // The first rest may end a step that began before the task's input came.
         long rested = runner.rests.get() + 2;
-        while (runner.rests.get() < rested && !failed.getAsBoolean()) {
+        while (runner.rests.get() < rested && runner.isPresent() && !failed.getAsBoolean()) {
           runner.wake();
           Thread.sleep(0, 200_000);
         }

@@ -154,7 +154,9 @@ final class KeyedRunner extends TaskRunner {
             dataflow, plan, self, inbox, task, clockTimerIndex, owner.assignment.level());
     driver.restore(held);
     if (moved != null) {
-      driver.takeOver(Objects.requireNonNull(moved.keyed()), owner.barriersBefore(firstEpoch - 1));
+      Handover.OfKeyed left = Objects.requireNonNull(moved.keyed());
+      driver.takeOver(left, owner.barriersBefore(firstEpoch - 1));
+      overtaken = left.heard().paused();
       enterAfter(moved.barrier());
     }
     holding = driver.holding();
@@ -336,6 +338,12 @@ final class KeyedRunner extends TaskRunner {
     timerEvents = 0;
     driver.beginEpoch(barrier.standings());
     holdUp = driver.holdUp();
+  }
+
+  /** Any task of its operator that stays speaks for it, since all hear the same channels. */
+  @Override
+  boolean holdsTimeWhileAway(long lastEpoch) {
+    return owner.moves.allMoveAfter(lastEpoch, self.operator());
   }
 
   @Override

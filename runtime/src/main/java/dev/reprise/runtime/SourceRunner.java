@@ -460,6 +460,15 @@ final class SourceRunner extends TaskRunner {
     return readAll ? schedule.end(now) : wait;
   }
 
+  /**
+   * Its own partitions have woken already, and a new one may come to it. But the records of an
+   * input's only partition are paced only while no other task holds the watermark.
+   */
+  @Override
+  boolean holdsTimeWhileAway(long lastEpoch) {
+    return intake.inputHasSeveralPartitions();
+  }
+
   @Override
   Handover.OfSource sourceHandover() {
     return new Handover.OfSource(

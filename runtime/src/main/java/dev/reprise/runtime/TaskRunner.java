@@ -243,6 +243,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   abstract CompletableFuture<List<Run>> snapshotState(long endedEpoch);
 
+  /**
+   * Whether its consumers must wait for it until it is open on the node that it moves to after this
+   * epoch, though it is idle. It can't say meanwhile that input has come.
+   */
+  abstract boolean holdsTimeWhileAway(long lastEpoch);
+
   /** What only a keyed task hands over, at the barrier at which it leaves. */
   Handover.@Nullable OfKeyed keyedHandover() {
     return null;
@@ -524,10 +530,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       marker = null;
     }
     boolean leaves = isLeaving();
-    // While no task of an operator is open, none can say that its input has woken.
-    boolean holdsTime =
-        leaves && task instanceof KeyedTask && owner.moves.allMoveAfter(ended, self.operator());
-    var staged = shipper.endEpoch(barrier, holdsTime);
+    var staged = shipper.endEpoch(barrier, leaves && holdsTimeWhileAway(ended));
     if (log != null) {
       log.append(task.outbox().trailer());
       log.finish();

@@ -33,10 +33,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * One ordered input gives the same results on real tasks at any speed, with quiet spells, restarts
- * and rescales at random points. {@code -Dseeds=N} tries more.
+ * One ordered input gives the same results on real tasks at any speed, with quiet spells, restarts,
+ * moves and rescales at random points. {@code -Dseeds=N} tries more.
  */
 @Tag("slow")
 class SameResultsTest {
@@ -322,6 +323,24 @@ class SameResultsTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void boundedInputWhileTasksMoveAtEveryBarrier(long seed) throws Exception {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    Code code = code(random, seed % 2 == 0);
+    Path in = write("in", lines(random));
+    Map<String, List<String>> expected;
+    try (var run = pipeline(code, in.toString()).start(1).finish()) {
+      expected = byKey(run);
+    }
+    try (var run = pipeline(code, in + "?rate=3000").moving(seed).start(code.chained ? 1 : 3)) {
+      while (!run.commit()) {
+        Thread.sleep(random.nextInt(60));
+      }
+      assertSame(byKey(run), expected);
+    }
+  }
+
   /** Commits until so many lines have been read, and every timer that they make due has fired. */
   private static void settle(LocalPipeline run, int lines) throws Exception {
     for (int quiet = 0; quiet < 2 || !run.gauge().idle(); ) {
@@ -380,8 +399,9 @@ class SameResultsTest {
     }
   }
 
-  @Test
-  void followedInputWithQuietSpells() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followedInputWithQuietSpells(boolean moving) throws Exception {
     var random = new Random(1);
     Code code = code(random, false);
     List<String> lines = lines(random);
@@ -391,7 +411,8 @@ class SameResultsTest {
       settle(run, RECORDS);
       expected = byKey(run);
     }
-    try (var run = pipeline(code, write("in", lines.subList(0, 500)) + options).start(3)) {
+    try (var run = pipeline(code, write("in", lines.subList(0, 500)) + options)) {
+      (moving ? run.moving(1) : run).start(3);
       settle(run, 500);
       write("in", lines.subList(500, 1000));
       settle(run, 1000);

@@ -63,7 +63,8 @@ public final class Inbox {
       List<Integer> unheard,
       List<Integer> tablesBehind,
       long start,
-      long given) {}
+      long given,
+      boolean paused) {}
 
   /** The watermark of the empty batch which says that a channel has woken behind its barrier. */
   public static final long WOKE = Long.MIN_VALUE;
@@ -466,7 +467,8 @@ public final class Inbox {
         unheard.stream().boxed().toList(),
         tablesBehind.stream().boxed().toList(),
         start,
-        given);
+        given,
+        paused);
   }
 
   /**
@@ -481,6 +483,7 @@ public final class Inbox {
     heard.tablesBehind.forEach(tablesBehind::set);
     start = heard.start;
     given = heard.given;
+    paused = heard.paused;
     epoch = barriersBefore;
   }
 
