@@ -37,12 +37,15 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
   /** By their length and checksum, as a log's header has them. */
   private final Map<List<Number>, PipelineCode> older = new HashMap<>();
 
-  /** By attempt. It is null unless a chain's nodes may have made different constants. */
-  private final @Nullable Map<Long, AttemptClasses> byNode;
+  /** Whether a chain's nodes may have made different constants. */
+  private final boolean nodesDiffer;
+
+  /** By attempt, for such nodes and for those that a task moved to. */
+  private final Map<Long, AttemptClasses> byNode = new ConcurrentHashMap<>();
 
   private Code(PipelineCode newest, boolean nodesDiffer) {
     this.newest = newest;
-    this.byNode = nodesDiffer ? new ConcurrentHashMap<>() : null;
+    this.nodesDiffer = nodesDiffer;
   }
 
   /** Whether a chain's nodes had different default zones or locales, or its code set any. */
@@ -157,9 +160,9 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
     StoredObject ran = log.code();
     PipelineCode jar = older.getOrDefault(List.<Number>of(ran.length(), ran.crc32c()), newest);
     try {
-      return byNode == null
-          ? jar
-          : byNode.computeIfAbsent(log.attempt(), _ -> new AttemptClasses(jar)).of(log);
+      return nodesDiffer || log.environment().containsKey(LogHeader.MOVED_IN)
+          ? byNode.computeIfAbsent(log.attempt(), _ -> new AttemptClasses(jar)).of(log)
+          : jar;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -181,10 +184,8 @@ public final class Code implements Supplier<PipelineDefinition>, Closeable {
 
   @Override
   public void close() throws IOException {
-    if (byNode != null) {
-      for (AttemptClasses classes : byNode.values()) {
-        classes.close();
-      }
+    for (AttemptClasses classes : byNode.values()) {
+      classes.close();
     }
     newest.close();
     for (PipelineCode code : older.values()) {
