@@ -315,6 +315,34 @@ class PlainTypesTest {
     return counter;
   }
 
+  static class Tally {
+    long records = 1;
+
+    Tally merge(Tally later) {
+      records += later.records;
+      return this;
+    }
+  }
+
+  @Test
+  void aTotalOfNumbersMayBeMergedInPlace() {
+    var total = new Aggregate<Long, Tally>(Tally.class, _ -> new Tally(), Tally::merge);
+    try (var test =
+        TestPipeline.of(() ->
+            pipeline ->
+                pipeline
+                    .read("in", Long.class)
+                    .eventTime(n -> n, Duration.ZERO)
+                    .keyBy(_ -> "k")
+                    .sessions(Duration.ofMinutes(1))
+                    .aggregate("sessions", Long.class, total, (_, _, it) -> it.records)
+                    .writeTo("out"))) {
+      test.sendLines("in", "1\n2\n3\n").finish();
+
+      assertThat(test.output("out", Long.class)).containsExactly(3L);
+    }
+  }
+
   @Test
   void aFunctionMayChangeWhatItIsGivenAndNoOtherSeesThat() {
     try (var test =

@@ -19,6 +19,10 @@ final class ObjectTotal<T, A> implements TotalBytes<T> {
   private final Codec<A> codec;
   private final Schema schema;
   private final int varints;
+
+  /** Whether it is a record of numbers. A plain class may be changed by its merge. */
+  private final boolean staysAsRead;
+
   private @Nullable A gathered;
 
   ObjectTotal(Aggregate<T, A> aggregate, Codec<A> codec) {
@@ -29,10 +33,11 @@ final class ObjectTotal<T, A> implements TotalBytes<T> {
     this.codec = codec;
     this.schema = codec.schema();
     this.varints = AvroSkip.varints(codec.schema());
+    this.staysAsRead = varints > 0 && !(aggregate.merge() instanceof MergeOfCopies);
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // A record of numbers can't have been changed.
+  @SuppressWarnings("ReferenceEquality")
   public boolean add(T record, @Nullable ByteReader before, ByteWriter to) {
     A one = ofOne.apply(record);
     if (before == null) {
@@ -42,7 +47,7 @@ final class ObjectTotal<T, A> implements TotalBytes<T> {
     int start = before.position();
     A earlier = codec.read(before);
     A total = merge.apply(earlier, one);
-    if (varints > 0 && total == earlier) { // As most records leave a highest or a first.
+    if (staysAsRead && total == earlier) { // As most records leave a highest or a first.
       to.writeFew(before.array(), start, before.position() - start);
       return false;
     }
