@@ -34,6 +34,9 @@ final class Sweeper {
   private static final int LEAST_CHANGES_A_SUMMARY = 16;
   private static final int USUAL_CHANGES_A_SUMMARY = 128;
 
+  /** Every reader reads the changes since the summary, and each has a snapshot of every task. */
+  private static final int TASKS_IN_A_TAIL = 8_192;
+
   /** However many epochs are retained, summaries write no more of their rows for each change. */
   private static final int MOST_ROWS_A_CHANGE = 1024;
 
@@ -314,16 +317,18 @@ final class Sweeper {
         });
   }
 
-  static int changesASummary(int epochs) {
+  static int changesASummary(int epochs, int tasks) {
+    int usual =
+        Math.clamp(
+            TASKS_IN_A_TAIL / Math.max(1, tasks), LEAST_CHANGES_A_SUMMARY, USUAL_CHANGES_A_SUMMARY);
     return Math.max(
         epochs / MOST_ROWS_A_CHANGE,
-        Math.clamp(
-            epochs / SUMMARIES_A_RETENTION, LEAST_CHANGES_A_SUMMARY, USUAL_CHANGES_A_SUMMARY));
+        Math.clamp(epochs / SUMMARIES_A_RETENTION, LEAST_CHANGES_A_SUMMARY, usual));
   }
 
   private void summarise(History history) {
     boolean atRest = history.ended() && sweptChange == history.change();
-    long changes = changesASummary(history.epochs().size());
+    long changes = changesASummary(history.epochs().size(), history.snapshots().size());
     if (summarised < 0) {
       summaries.run(manifest::summarised, number -> summarised = number);
     } else if (history.change() - summarised >= (atRest ? 1 : changes)
