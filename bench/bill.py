@@ -2,11 +2,11 @@
 """What a small pipeline with short epochs writes to the store in a minute, by kind of object. Three cores are enough."""
 from lab import *
 
-o = options(freshness='500ms', rate=500.0, keys=50_000, nodes=3, warm=40, seconds=40)
+o = options(freshness='500ms', epoch='', rate=500.0, keys=50_000, nodes=3, warm=40, seconds=40)
 lab = Lab('instant', '', CORES)
 for _ in range(o.nodes): lab.node(CORES, '1g')
 lab.await_nodes()
-p = Pipeline(lab, 'small', o.nodes, busy=o.keys, sample=1, more=('--freshness', o.freshness))
+p = Pipeline(lab, 'small', o.nodes, busy=o.keys, sample=1, more=('--epoch', o.epoch) if o.epoch else ('--freshness', o.freshness))
 start = p.rate(o.rate) + o.warm
 end = start + o.seconds
 time.sleep(end + 1 - now())
