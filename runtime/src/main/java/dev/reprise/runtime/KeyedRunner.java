@@ -185,7 +185,10 @@ final class KeyedRunner extends TaskRunner {
             owner.uploads,
             epoch -> owner.objectName(epoch, Layout.Kind.STATE),
             owner.runPacks,
-            StateSpec.Lag.of(owner.assignment.submission(), owner.assignment.level())));
+            StateSpec.Lag.of(
+                owner.assignment.submission(),
+                owner.assignment.level(),
+                owner.worker.uploads::storeWasFull)));
   }
 
   @Override

@@ -159,7 +159,7 @@ final class CapturedLayers {
   private boolean isOverdue(Span span, long nowMillis) {
     long oldest = nowMillis - CompactionPolicy.MAX_AGE.toMillis();
     return span.isBehind()
-        && (nowMillis - span.behindSince >= lag.millis()
+        && (Math.max(0, nowMillis - span.behindSince) >= lag.millis()
             || span.capturedRuns().anyMatch(run -> run.writtenMillis() < oldest));
   }
 

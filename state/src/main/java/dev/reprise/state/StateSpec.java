@@ -7,6 +7,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.upload.EpochPacks;
 import dev.reprise.store.upload.Uploads;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,22 +31,26 @@ public record StateSpec(
     Lag lag) {
 
   /** For how long captures may read a merge's inputs in place of its output. */
-  public record Lag(long millis) {
-    public static final Lag NONE = new Lag(0);
+  @FunctionalInterface
+  public interface Lag {
+    Lag NONE = () -> 0;
 
-    private static final int SINCE_LEVEL = 7;
+    int SINCE_LEVEL = 7;
+
+    long millis();
 
     /**
      * The oldest capture keeps up to that much of earlier flushes, which no expiry frees. So it is
-     * a small part of the retention, and none where captures must keep to a budget.
+     * a small part of the retention, and none where captures must keep to a budget or the store has
+     * been full.
      */
-    public static Lag of(Submission submission, int level) {
+    static Lag of(Submission submission, int level, BooleanSupplier storeWasFull) {
       Retention retention = submission.retention();
       return level < SINCE_LEVEL
               || submission.capture().isEmpty()
               || retention.budgetBytes() != Retention.NO_BUDGET
           ? NONE
-          : new Lag(retention.millis() / 8);
+          : () -> storeWasFull.getAsBoolean() ? 0 : retention.millis() / 8;
     }
   }
 

@@ -16,6 +16,7 @@ import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,13 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CapturedLayersTest {
-  private static final StateSpec.Lag FOR_EVER = new StateSpec.Lag(Long.MAX_VALUE);
+  private static final StateSpec.Lag FOR_EVER = () -> Long.MAX_VALUE;
 
   private final Store store = new MemoryStore();
   private final IndexCache indexes = new IndexCache(0, _ -> {});
@@ -52,8 +54,7 @@ class CapturedLayersTest {
   @MethodSource("seeds")
   void bothReadersGetEveryFlushInOrderAndNoRunReturns(long seed) {
     var random = new Random(seed);
-    captured =
-        new CapturedLayers(new StateSpec.Lag(1L << random.nextInt(26)), new Layers(List.of()));
+    captured = new CapturedLayers(() -> 1L << (seed % 26), new Layers(List.of()));
     Set<StoredObject> before = Set.of();
     Set<StoredObject> gone = new HashSet<>();
     Set<StoredObject> everCaptured = new HashSet<>();
@@ -110,6 +111,25 @@ class CapturedLayersTest {
     assertThat(captured.snapshot(CompactionPolicy.MAX_AGE.toMillis())).hasSize(3);
     assertThat(captured.snapshot(CompactionPolicy.MAX_AGE.toMillis() + 1))
         .containsExactly(runOf(own.getFirst()));
+  }
+
+  /** No expiry could free the inputs while the newest snapshot had them. */
+  @Test
+  void capturesCatchUpOnceTheStoreHasBeenFull() {
+    var full = new AtomicBoolean();
+    var submission =
+        new Submission(
+            "p", new StoredObject("jar", 1, 1), Map.of(), Map.of(), Map.of(), 1, List.of("op"));
+    captured =
+        new CapturedLayers(StateSpec.Lag.of(submission, 7, full::get), new Layers(List.of()));
+    flush(1000);
+    flush(1000);
+    var _ = captured.snapshot(now);
+    merge(0, 2, 0.9);
+    assertThat(captured.snapshot(now)).hasSize(3);
+    full.set(true);
+    assertThat(captured.snapshot(now)).containsExactly(runOf(own.getFirst()));
+    assertThat(StateSpec.Lag.of(submission, 6, () -> false).millis()).isZero();
   }
 
   @Test

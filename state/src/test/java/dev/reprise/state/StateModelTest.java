@@ -114,7 +114,7 @@ class StateModelTest {
       valueBytes = random.nextBoolean() ? 40 : 600;
       timeStep = new long[] {1, 50, 1L << 36}[random.nextInt(3)];
       now = random.nextBoolean() ? -20_000 * timeStep : 1_800_000_000_000L;
-      lag = new StateSpec.Lag(seed % 4 == 0 ? 0 : seed % 4 == 1 ? 3_000 : Long.MAX_VALUE);
+      lag = () -> seed % 4 == 0 ? 0 : seed % 4 == 1 ? 3_000 : Long.MAX_VALUE;
     }
 
     void run() throws IOException {

@@ -5,6 +5,7 @@ import dev.reprise.store.Damaged;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -99,7 +100,7 @@ public final class Manifest {
 
   /**
    * The same, for a reader of few tasks. If there are many runs, a task's are read only when they
-   * are looked at, which then blocks and may throw {@link java.io.UncheckedIOException}.
+   * are looked at, which then blocks and may throw {@link UncheckedIOException}.
    */
   public Manifest byTask() {
     return new Manifest(store, pipeline, executor, level, true);
@@ -565,11 +566,13 @@ public final class Manifest {
     return found;
   }
 
-  private History fold(History base, List<Change> tail) throws Damaged {
+  private History fold(History base, List<Change> tail) throws IOException {
     try {
       var fold = new HistoryFold(base);
       tail.forEach(fold::apply);
       return tail.isEmpty() ? base : fold.history();
+    } catch (UncheckedIOException unread) {
+      throw unread.getCause();
     } catch (IllegalStateException e) {
       throw damaged(e);
     }
