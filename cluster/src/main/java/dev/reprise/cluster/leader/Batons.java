@@ -36,7 +36,7 @@ final class Batons {
     List<Member> nodes =
         context.roster().members().stream()
             .filter(node -> baton.seats().containsKey(node.id()))
-            .sorted(Comparator.comparing(node -> history.nodes().indexOf(node.address())))
+            .sorted(Comparator.comparingInt(node -> history.nodes().indexOf(node.address())))
             .toList();
     List<Integer> places =
         history.version(history.attempt()).plan().tasks().stream()
