@@ -25,7 +25,10 @@ public final class Placement {
   private static final long FIRST_BAN_MILLIS = 30_000;
   private static final long LONGEST_BAN_MILLIS = 600_000;
 
-  /** How long a node must have been up before running pipelines move to it. */
+  /**
+   * How long a node must have been up before a pipeline restarts to use it. Moves that need no
+   * restart wait for that only if the last process at its address ended sooner.
+   */
   public static final long PROBATION_MILLIS = 10_000;
 
   private static final int MOST_EXCUSES = 3;
@@ -38,6 +41,7 @@ public final class Placement {
   private final Map<String, Member> byAddress = new HashMap<>();
   private final Map<Member, Ban> excuses = new HashMap<>();
   private final Set<Member> letDown = new HashSet<>();
+  private final Set<String> shortLived = new HashSet<>();
   private Roster roster = Roster.NONE;
   private Advice advice = Advice.NONE;
 
@@ -52,6 +56,13 @@ public final class Placement {
     joinedAt = new LinkedHashMap<>();
     newest.members().forEach(member -> joinedAt.put(member, before.getOrDefault(member, now)));
     letDown.retainAll(joinedAt.keySet());
+    before.forEach((member, since) -> {
+      if (now - since >= PROBATION_MILLIS) {
+        shortLived.remove(member.address());
+      } else if (!joinedAt.containsKey(member)) {
+        shortLived.add(member.address());
+      }
+    });
     // A process that died in silence stays on the roster for a while, before its replacement.
     byAddress.clear();
     newest.members().forEach(member -> byAddress.put(member.address(), member));
@@ -162,7 +173,13 @@ public final class Placement {
     return Stream.concat(Stream.of(self), others(now)).toList();
   }
 
-  /** Whether an attempt on {@code nodes} nodes should move, because more have come. */
+  /** Whether a node should get no work yet, since it may be crashing each time that it starts. */
+  public boolean isOnProbation(Member node, long now) {
+    return shortLived.contains(node.address())
+        && now - joinedAt.getOrDefault(node, now) < PROBATION_MILLIS;
+  }
+
+  /** Whether an attempt on {@code nodes} nodes should restart, because more have come. */
   public boolean couldSpread(String pipeline, int width, int nodes, long now) {
     return nodes < width
         && others(now)

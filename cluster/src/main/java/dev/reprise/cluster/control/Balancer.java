@@ -1,6 +1,6 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.leader.MovePolicy;
+import dev.reprise.cluster.leader.Weight;
 import dev.reprise.protocol.ControlMessage.Demand;
 import dev.reprise.protocol.ControlMessage.Move;
 import dev.reprise.protocol.Member;
@@ -80,7 +80,7 @@ final class Balancer {
             Comparator.comparing((Member node) -> !node.equals(leader))
                 .thenComparingDouble(this::load))
         .limit(width)
-        .forEach(node -> shares.put(node.address(), MovePolicy.LEAST_LOAD));
+        .forEach(node -> shares.put(node.address(), Weight.LEAST_LOAD));
     weigh(pipeline, new Demand(shares, false));
     bookings.put(pipeline, new Booking(List.copyOf(shares.keySet()), now));
   }
@@ -109,8 +109,7 @@ final class Balancer {
     Demand last = demands.get(pipeline);
     Map<String, Double> shares = new TreeMap<>(last == null ? Map.of() : last.loads());
     Double inherited = before == null ? null : shares.remove(before.address());
-    shares.merge(
-        leader.address(), inherited == null ? MovePolicy.LEAST_LOAD : inherited, Double::sum);
+    shares.merge(leader.address(), inherited == null ? Weight.LEAST_LOAD : inherited, Double::sum);
     Ordered ordered = moves.get(pipeline);
     weigh(pipeline, new Demand(shares, false));
     if (ordered != null) {

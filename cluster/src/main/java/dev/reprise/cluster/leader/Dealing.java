@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +27,12 @@ final class Dealing {
   private final Shares shares;
   private final int[] places;
 
-  Dealing(Plan plan, List<Member> nodes, ToDoubleFunction<Member> capacity, Seats before) {
+  Dealing(Plan plan, List<Member> nodes, Seats before) {
     this.plan = plan;
     this.nodes = nodes;
     this.before = before;
     nodes.forEach(node -> byAddress.put(node.address(), byAddress.size()));
-    shares = new Shares(nodes.stream().mapToDouble(capacity).toArray());
+    shares = new Shares(nodes.stream().mapToDouble(Member::cores).toArray());
     places = new int[plan.tasks().size()];
     Arrays.fill(places, Seats.NOBODY);
   }
@@ -45,7 +44,9 @@ final class Dealing {
     return seating();
   }
 
-  /** The same, but tasks then move until each node's share of each operator suits its capacity. */
+  /**
+   * Tasks are inherited, and then move until each node's share of each operator suits its cores.
+   */
   Seating even() {
     plan.tasks().stream().filter(task -> !isSource(task.operator())).forEach(this::inherit);
     for (Plan.Operator operator : plan.operators().reversed()) {

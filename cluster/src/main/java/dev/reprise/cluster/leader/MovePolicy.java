@@ -8,42 +8,21 @@ import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Request;
 import dev.reprise.protocol.Roster;
 import dev.reprise.protocol.Seating;
-import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Seats;
 import dev.reprise.store.manifest.Submission;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one pipeline should run. It weighs the pipeline, in cores, and finds the reasons to end its
- * attempt. For a planned change it first has the next attempt's nodes warmed, and then ends this
- * one at a barrier, so that nothing is rolled back.
+ * Where one pipeline should run. While nothing else calls for a change, {@link SmallSteps} evens
+ * out its nodes. A planned change first has the nodes warmed that are to gain tasks. It then moves
+ * those, or ends the attempt at a barrier, so that nothing is rolled back.
  */
-public final class MovePolicy {
-  /** What a share counts for even when idle, so that idle pipelines spread evenly too. */
-  public static final double LEAST_LOAD = 0.01;
-
-  private static final double STATE_BYTES_A_CORE = 16L << 30;
-
-  /** In a crowd, a pipeline keeps to one node from below the first load until above the second. */
-  private static final double SMALL_LOAD = 0.05;
-
-  private static final double LARGE_LOAD = 0.25;
-
-  /** Having outgrown one node, it stays spread for this long, and twice that the next time. */
-  private static final long FIRST_STAY_MILLIS = 600_000;
-
-  private static final long LONGEST_STAY_MILLIS = 86_400_000;
-
-  /** Load is averaged over about this long, and trusted once an attempt has run for twice that. */
-  private static final double AVERAGE_MILLIS = 15_000;
+final class MovePolicy {
+  private static final long MEASURE_MILLIS = 1_000;
 
   /**
    * How long a node that can't work has to reach a last barrier, and a sick leader to hand over.
@@ -70,42 +49,33 @@ public final class MovePolicy {
     AT_ONCE
   }
 
-  /** How the next attempt is seated. */
+  /** How the tasks are seated after a planned change. */
   private enum Way {
     /** Tasks stay where they are, but for those of a node that is to be left. */
     INHERITED,
-    BEST,
-    SHIFTED
+    BEST
   }
 
-  /** Why the attempt should end. */
+  /** Why a planned change is due. */
   private record Reason(String why, Haste haste, Way way) {}
 
   private final Context context;
   private final String pipeline;
   private final Seater seater;
   private final Heirs heirs;
-  private final SpeedPolicy speeds = new SpeedPolicy();
+  private final Weight weight;
+  private final SmallSteps steps = new SmallSteps();
   private final ScalePolicy scale;
   private final Preparation preparation;
-
-  /** The busy cores, by node. */
-  private final Map<Member, Double> cores = new HashMap<>();
-
-  private Demand demand;
-  private @Nullable Boolean together;
+  private @Nullable String successor;
   private long measuredAttempt;
-  private long measuredFor;
   private long measuredAt;
-  private double load;
-  private int outgrown;
-  private long spreadUntil;
   private long fitAt;
   private long leaderFitAt;
-  private long outgrownAttempt;
 
   private long targetRoster;
   private @Nullable Seating seated;
+  private SmallSteps.@Nullable Move step;
 
   /** Whether the reason is one that no move of tasks within the attempt can meet. */
   private boolean restartNeeded;
@@ -119,15 +89,15 @@ public final class MovePolicy {
     this.context = context;
     this.pipeline = pipeline;
     leaderFitAt = context.now();
-    demand = new Demand(Map.of(context.self.address(), LEAST_LOAD), false);
-    seater = new Seater(context, pipeline, speeds::capacity);
+    weight = new Weight(context);
+    seater = new Seater(context, pipeline);
     scale = new ScalePolicy(context);
-    heirs = new Heirs(context, pipeline, seater);
+    heirs = new Heirs(context, pipeline, seater, weight);
     preparation = new Preparation(context, pipeline);
   }
 
   Demand demand() {
-    return demand;
+    return weight.demand(successor, reason != null);
   }
 
   /** Whether another node should lead the pipeline. */
@@ -151,34 +121,25 @@ public final class MovePolicy {
 
   /** Where the attempt after the history's is to run. */
   Seating choose(History history) {
-    if (together == null) {
-      together = context.placement.crowded() && history.nodes().size() == 1;
-    }
+    weight.adopt(history);
+    heirs.know(history.seats());
     Plan plan = history.version().plan();
     Seating prepared = preparation.seatingFor(plan);
     if (prepared != null && seater.allFit(prepared.nodes())) {
       return prepared;
     }
-    Seating warmest = seater.warmest(history, plan, width(plan));
+    Seating warmest = seater.warmest(history, plan, weight.width(plan));
     return history.snapshots().isEmpty()
             || history.attempt() - history.committedAttempt() >= FRUITLESS_ATTEMPTS
-            || (movesAtOnce(history) && !warmest.nodes().contains(context.self))
-        ? seater.best(history, plan, width(plan))
+            || (Preparation.movesAtOnce(history) && !warmest.nodes().contains(context.self))
+        ? seater.best(history, plan, weight.width(plan))
         : warmest;
-  }
-
-  /** Whether its state is so small that a cold node is as good as a warm one. */
-  private static boolean movesAtOnce(History history) {
-    return stateBytes(history) <= Preparation.NEARLY_WARM_BYTES;
-  }
-
-  private static long stateBytes(History history) {
-    return history.epochs().isEmpty() ? 0 : history.epochs().getLast().sizes().stateBytes();
   }
 
   /** The table of owners and heirs for that attempt. */
   Seats seats(History history, Seating seating) {
-    return seater.seats(history, history.version().plan(), seating);
+    Plan plan = history.version().plan();
+    return seater.seats(history, plan, seating, weight.width(plan));
   }
 
   void propose(ChangeDraft draft) {
@@ -197,28 +158,43 @@ public final class MovePolicy {
         reason == null ? null : new Capacity.Moving(reason.why, preparation.missingBytes()));
   }
 
-  /** Weighs the attempt, keeps its heirs warm, and has it retire once another is ready to start. */
+  /** Weighs the attempt, keeps its heirs warm, and moves its tasks or has it retire. */
   void tick(Attempt attempt, History history) {
     long now = context.now();
-    if (attempt.number() != measuredAttempt) {
-      preparation.tick(attempt, history, null);
+    boolean fresh = attempt.number() != measuredAttempt;
+    if (fresh) {
+      measuredAttempt = attempt.number();
+      measuredAt = fitAt = now;
+      weight.reset();
     }
-    if (attempt.number() != measuredAttempt || now - measuredAt >= 1_000) {
-      measure(attempt, history, now);
-      Workload work = attempt.meter.workload();
-      speeds.observe(attempt.number(), work, now);
-      scale.observe(attempt, history, work);
-    }
-    if (!attempt.seating().equals(seated)) {
+    if (fresh || !attempt.seating().equals(seated)) {
       seated = attempt.seating();
-      speeds.tasksMoved();
+      step = null;
       preparation.tick(attempt, history, null);
     }
     heirs.tick(attempt, history);
-    considerWidth(attempt, now);
+    if (fresh || now - measuredAt >= MEASURE_MILLIS) {
+      measure(attempt, history, now - measuredAt);
+      measuredAt = now;
+    }
     giveUpSickNodes(attempt, now);
     if (!attempt.isMoving()) {
       prepare(attempt, history);
+      if (reason == null && step != null && seater.allFit(step.seating().nodes())) {
+        attempt.move(step.seating(), step.why(), weight.isLarge() || !context.placement.crowded());
+      }
+    }
+  }
+
+  private void measure(Attempt attempt, History history, long passedMillis) {
+    weight.measure(attempt, history, passedMillis);
+    successor = successor(attempt, history);
+    Workload work = attempt.meter.workload();
+    scale.observe(attempt, history, work);
+    step = null;
+    if (work != null && reason == null && attempt.canMove() && !attempt.isMoving()) {
+      List<Member> team = seater.team(history, attempt.seating(), weight.width(work.plan()));
+      step = steps.next(work, team, heirs, Math.min(passedMillis, 2 * MEASURE_MILLIS) / 1e3);
     }
   }
 
@@ -260,20 +236,6 @@ public final class MovePolicy {
         : null;
   }
 
-  private void considerWidth(Attempt attempt, long now) {
-    if (Boolean.TRUE.equals(together) && load > LARGE_LOAD && measuredFor > AVERAGE_MILLIS / 3) {
-      together = false;
-      spreadUntil = now + Context.backOff(FIRST_STAY_MILLIS, outgrown++, LONGEST_STAY_MILLIS);
-      outgrownAttempt = attempt.number();
-    } else if (attempt.members().size() > 1
-        && measured()
-        && load < SMALL_LOAD
-        && now >= spreadUntil
-        && context.placement.crowded()) {
-      together = true;
-    }
-  }
-
   private void giveUpSickNodes(Attempt attempt, long now) {
     boolean fit = true;
     for (Member node : attempt.members()) {
@@ -312,9 +274,8 @@ public final class MovePolicy {
       targetRoster = context.roster().version();
       Seating seating =
           switch (reason.way) {
-            case INHERITED -> seater.warmest(history, plan, width(plan));
-            case BEST -> seater.best(history, plan, width(plan));
-            case SHIFTED -> Objects.requireNonNull(speeds.shift()).seating();
+            case INHERITED -> seater.warmest(history, plan, weight.width(plan));
+            case BEST -> seater.best(history, plan, weight.width(plan));
           };
       preparation.tick(attempt, history, new Preparation.Target(plan, next, seating));
     }
@@ -338,19 +299,15 @@ public final class MovePolicy {
       return new Reason("it was to be upgraded", Haste.AWAITED, Way.INHERITED);
     } else if (history.version().firstAttempt() > attempt.number()) {
       return new Reason(scale.reasonFor(history.version().width()), Haste.AWAITED, Way.BEST);
-    } else if (nodes.size() > width(plan)) {
+    } else if (nodes.size() > weight.width(plan)) {
       return new Reason("it is small enough for one node", Haste.LEISURELY, Way.BEST);
-    } else if (context.placement.couldSpread(pipeline, width(plan), nodes.size(), now)) {
-      return outgrownAttempt == attempt.number()
-          ? new Reason("it outgrew one node", Haste.AWAITED, Way.BEST)
-          : new Reason("more nodes became available", Haste.LEISURELY, Way.BEST);
-    } else if (measured() && !nodes.contains(context.self)) {
+    } else if (!attempt.canMove()
+        && context.placement.couldSpread(pipeline, weight.width(plan), nodes.size(), now)) {
+      return new Reason("more nodes became available", Haste.LEISURELY, Way.BEST);
+    } else if (weight.isMeasured() && !nodes.contains(context.self)) {
       return new Reason("its leader's node had none of its tasks", Haste.LEISURELY, Way.BEST);
     }
-    SpeedPolicy.Shift shift = speeds.shift();
-    return shift == null
-        ? null
-        : new Reason(shift.relieved() + " had more than its share", Haste.AWAITED, Way.SHIFTED);
+    return null;
   }
 
   private void retireIfReady(Attempt attempt) {
@@ -373,58 +330,14 @@ public final class MovePolicy {
     }
   }
 
-  /** An attempt uses no more nodes than its widest operator has tasks. */
-  private int width(Plan plan) {
-    return Boolean.TRUE.equals(together)
-        ? 1
-        : plan.operators().stream().mapToInt(Plan.Operator::parallelism).max().orElse(1);
-  }
-
   /** The heir of this node's state, which is the best node to lead the pipeline after it. */
   private @Nullable String successor(Attempt attempt, History history) {
-    if (movesAtOnce(history)) {
+    if (Preparation.movesAtOnce(history)) {
       return null;
     }
     int task = attempt.seating().places().lastIndexOf(attempt.members().indexOf(context.self));
     return task < 0
         ? history.nodes().getFirst()
         : history.seats().heir(history.version(attempt.number()).plan().tasks().get(task));
-  }
-
-  private boolean measured() {
-    return measuredFor >= 2 * AVERAGE_MILLIS;
-  }
-
-  private void measure(Attempt attempt, History history, long now) {
-    List<Member> nodes = attempt.members();
-    if (attempt.number() != measuredAttempt) {
-      cores.clear();
-      measuredAttempt = attempt.number();
-      measuredFor = 0;
-      fitAt = now;
-      measuredAt = now;
-    }
-    long millis = attempt.phase() == Attempt.Phase.RUNNING ? now - measuredAt : 0;
-    double weight = Math.min(1, millis / Math.min(measuredFor + millis + 1.0, AVERAGE_MILLIS));
-    double state = stateBytes(history) / STATE_BYTES_A_CORE;
-    Map<String, Double> loads = new TreeMap<>();
-    boolean gauged = true;
-    load = state;
-    double present = state;
-    for (Member node : nodes) {
-      List<OperatorGauge> gauges = attempt.gauges(node);
-      gauged &= !gauges.isEmpty();
-      double busy = gauges.stream().mapToDouble(OperatorGauge::busy).sum();
-      double average = cores.merge(node, busy, (was, is) -> was + weight * (is - was));
-      load += average;
-      present += busy;
-      loads.put(
-          node.address(), Math.rint(1e3 * (LEAST_LOAD + average + state / nodes.size())) / 1e3);
-    }
-    measuredFor += gauged ? millis : 0;
-    measuredAt = now;
-    // While its load is soaring, the average says little about where it would fit.
-    boolean steady = present <= 2 * load + SMALL_LOAD;
-    demand = new Demand(loads, measured() && steady, successor(attempt, history), reason != null);
   }
 }

@@ -10,6 +10,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.manifest.Warmth;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,15 @@ final class Preparation {
     warming = new Warming(context, pipeline, WarmRuns.Purpose.MOVE);
   }
 
+  static long stateBytes(History history) {
+    return history.epochs().isEmpty() ? 0 : history.epochs().getLast().sizes().stateBytes();
+  }
+
+  /** Whether a pipeline's state is so small that a cold node is as good as a warm one. */
+  static boolean movesAtOnce(History history) {
+    return stateBytes(history) <= NEARLY_WARM_BYTES;
+  }
+
   @Nullable Target target() {
     return target;
   }
@@ -70,7 +80,8 @@ final class Preparation {
           next.plan,
           next.submission,
           attempt.isLongPressed(),
-          task -> seating.nodes().get(seating.places().get(task.id())));
+          task ->
+              List.of(Warming.Charge.all(seating.nodes().get(seating.places().get(task.id())))));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.reprise.protocol.Seating;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Seats;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,19 +15,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the owners and heirs of one pipeline's tasks, among the nodes that are fit for them. */
 final class Seater {
   private final Context context;
   private final String pipeline;
-  private final ToDoubleFunction<Member> capacity;
 
-  Seater(Context context, String pipeline, ToDoubleFunction<Member> capacity) {
+  /** The last table that had a node which has since gone. */
+  private Seats former = Seats.NONE;
+
+  /** What the heirs were last found to suit. */
+  private @Nullable Lineup settled;
+
+  private record Lineup(Seats seats, List<Member> team) {}
+
+  Seater(Context context, String pipeline) {
     this.context = context;
     this.pipeline = pipeline;
-    this.capacity = capacity;
   }
 
   /** The best seating on up to {@code width} nodes, however much state they must fetch for it. */
@@ -59,32 +65,56 @@ final class Seater {
     return dealing(history, plan, nodes).inherited();
   }
 
+  /** The nodes that are to share a seating's tasks: its own, and others up to {@code width}. */
+  List<Member> team(History history, Seating seating, int width) {
+    List<Member> team = new ArrayList<>(seating.nodes().stream().filter(this::isFit).toList());
+    if (seating.nodes().size() < width) {
+      candidates(history, Integer.MAX_VALUE).stream()
+          .filter(node -> !seating.nodes().contains(node))
+          .filter(node -> !context.placement.isOnProbation(node, context.now()))
+          .limit(width - seating.nodes().size())
+          .forEach(team::add);
+    }
+    return team;
+  }
+
   /** The table of a seating, with heirs. */
-  Seats seats(History history, Plan plan, Seating seating) {
-    int enough = 2 * seating.nodes().size() + history.seats().nodes().size();
-    return new Succession(plan, seating, capacity, history.seats())
-        .among(candidates(history, enough), this::relief);
+  Seats seats(History history, Plan plan, Seating seating, int width) {
+    Seats before = history.seats();
+    List<Member> team = team(history, seating, width);
+    List<Member> spares =
+        new ArrayList<>(candidates(history, 2 * team.size() + before.nodes().size()));
+    spares.removeIf(node -> team.contains(node) || seating.nodes().contains(node));
+    spares.removeIf(node -> context.placement.isOnProbation(node, context.now()));
+    Seats seats = new Succession(plan, seating, team, before, former).with(spares, this::relief);
+    if (!seats.nodes().containsAll(before.nodes())) {
+      former = before;
+    }
+    return seats;
   }
 
   /** The table that the running attempt should have, if it needs other heirs than it has. */
-  @Nullable Seats otherHeirs(History history, Seating seating) {
+  @Nullable Seats otherHeirs(History history, Seating seating, int width) {
     Seats seats = history.seats();
-    boolean sound =
-        seats.nodes().size() > 1
-            && seats.heirs().values().stream().noneMatch(heirs -> heirs.contains(Seats.NOBODY))
-            && seats.nodes().stream().allMatch(address -> fit(address) != null);
-    if (sound) {
+    var lineup = new Lineup(seats, team(history, seating, width));
+    if (lineup.equals(settled)
+        && seats.nodes().size() > 1
+        && seats.heirs().values().stream().noneMatch(heirs -> heirs.contains(Seats.NOBODY))
+        && seats.nodes().stream().allMatch(address -> fit(address) != null)) {
       return null;
     }
     Plan plan = history.version(history.attempt()).plan();
-    Seats wanted = seats(history, plan, seating);
-    List<Member> owners = seating.nodeOfTask();
+    Seats wanted = seats(history, plan, seating, width);
     for (Plan.Task task : plan.tasks()) {
+      // A source has nothing to keep warm, so a better heir for it is not worth a write.
       if (!Objects.equals(seats.heir(task), wanted.heir(task))
-          && (fit(seats.heir(task)) == null || relief(owners.get(task.id())) != null)) {
+          && (task.operator().kind() != Plan.Kind.SOURCE
+              || fit(seats.heir(task)) == null
+              || relief(seating.nodes().get(seating.places().get(task.id()))) != null)) {
         return wanted;
       }
     }
+    settled = lineup;
     return null;
   }
 
@@ -96,7 +126,7 @@ final class Seater {
         nodes.stream()
             .sorted(Comparator.comparing(node -> order.getOrDefault(node.address(), order.size())))
             .toList();
-    return new Dealing(plan, inOrder, capacity, history.seats());
+    return new Dealing(plan, inOrder, history.seats());
   }
 
   private List<Member> candidates(History history, int most) {
@@ -108,7 +138,11 @@ final class Seater {
   }
 
   boolean allFit(List<Member> nodes) {
-    return nodes.stream().allMatch(node -> node.equals(fit(node.address())));
+    return nodes.stream().allMatch(this::isFit);
+  }
+
+  private boolean isFit(Member node) {
+    return node.equals(fit(node.address()));
   }
 
   private @Nullable Member fit(@Nullable String address) {

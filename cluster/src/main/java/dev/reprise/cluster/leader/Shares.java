@@ -4,7 +4,6 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Seats;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** How many tasks of each operator some nodes have, and so which of them should get the next. */
@@ -26,23 +25,15 @@ final class Shares {
   }
 
   /** A node with no task of an operator is the lowest, however small it is. */
-  double level(Plan.Operator operator, int node) {
+  private double level(Plan.Operator operator, int node) {
     return of(operator)[node] / capacities[node];
   }
 
   /** The node that should get the operator's next task. */
   int lightest(Plan.Operator operator) {
-    return lightest(operator, _ -> true, 0);
-  }
-
-  /** The same among the {@code allowed} nodes. Of equals, it is the next from {@code first} on. */
-  int lightest(Plan.Operator operator, IntPredicate allowed, int first) {
     int[] count = of(operator);
-    return IntStream.range(first, first + totals.length)
-        .map(node -> node % totals.length)
-        .filter(allowed)
-        .reduce((best, node) -> compare(count, node, best, 0) < 0 ? node : best)
-        .orElse(Seats.NOBODY);
+    return IntStream.range(0, totals.length)
+        .reduce(0, (best, node) -> compare(count, node, best, 0) < 0 ? node : best);
   }
 
   /** The node that should give one of the operator's tasks to the lightest, if any should. */

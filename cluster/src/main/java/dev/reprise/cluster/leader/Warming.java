@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,28 @@ final class Warming {
 
   private static final long PROGRESS_MILLIS = 1_000;
 
+  /**
+   * That a node is to keep a task's runs.
+   *
+   * @param newestMillis runs that were written after this time of day are not added to its list
+   */
+  record Charge(Member node, long newestMillis) {
+    static Charge all(Member node) {
+      return new Charge(node, Long.MAX_VALUE);
+    }
+
+    /** A node deletes the runs that leave its list, unless a task has them open by then. */
+    static Charge nothingNew(Member node) {
+      return new Charge(node, Long.MIN_VALUE);
+    }
+  }
+
   private static final class Keeper {
     Map<StoredObject, Run> runs = Map.of();
+
+    /** The runs that it may not have fetched yet, in order, and the list that added each. */
+    final SequencedMap<StoredObject, Long> awaited = new LinkedHashMap<>();
+
     long list;
     long sentAt;
     long changedAt;
@@ -64,8 +85,8 @@ final class Warming {
   private long listAgainAt;
   private boolean postponed;
 
-  /** Runs that were written after this time of day are not added to any list. */
-  long newestMillis = Long.MAX_VALUE;
+  /** Each task's runs, as of the last listing. */
+  private List<List<Run>> runsOfTask = List.of();
 
   Warming(Context context, String pipeline, WarmRuns.Purpose purpose) {
     this.context = context;
@@ -80,6 +101,11 @@ final class Warming {
     listAgainAt = 0;
   }
 
+  /** Has the lists worked out again without waiting for a commit, as the charges have changed. */
+  void relist() {
+    postponed = true;
+  }
+
   /**
    * Brings the lists up to date with the last commit, and renews those that would lapse.
    *
@@ -90,13 +116,18 @@ final class Warming {
       Plan plan,
       Submission submission,
       boolean compiles,
-      Function<Plan.Task, @Nullable Member> keeperOf) {
+      Function<Plan.Task, List<Charge>> charges) {
     long now = context.now();
-    attempt = history.attempt();
+    if (attempt != history.attempt()) {
+      attempt = history.attempt();
+      keepers.values().forEach(keeper -> keeper.list = 0);
+      listedEpoch = -1;
+      listAgainAt = 0;
+    }
     Map<Member, Map<StoredObject, Run>> wanted = null;
     if ((postponed || listedEpoch != history.lastEpoch()) && now >= listAgainAt) {
       postponed = false;
-      wanted = list(history, plan, keeperOf);
+      wanted = list(history, plan, charges);
       wanted.keySet().forEach(node -> keepers.computeIfAbsent(node, _ -> new Keeper()));
       keepers.keySet().retainAll(wanted.keySet());
     }
@@ -136,24 +167,28 @@ final class Warming {
   }
 
   private Map<Member, Map<StoredObject, Run>> list(
-      History history, Plan plan, Function<Plan.Task, @Nullable Member> keeperOf) {
+      History history, Plan plan, Function<Plan.Task, List<Charge>> charges) {
     Map<Member, Map<StoredObject, Run>> wanted = new LinkedHashMap<>();
-    List<List<Run>> ofTask = TaskRuns.of(plan, history.snapshots());
+    runsOfTask = TaskRuns.of(plan, history.snapshots());
     for (Plan.Task task : plan.tasks()) {
-      Member node = keeperOf.apply(task);
-      if (node != null) {
-        var runs = wanted.computeIfAbsent(node, _ -> new LinkedHashMap<>());
-        Keeper keeper = keepers.get(node);
-        for (Run run : ofTask.get(task.id())) {
-          if (run.writtenMillis() <= newestMillis
-              || (keeper != null && keeper.runs.containsKey(run.object()))) {
+      for (Charge charge : charges.apply(task)) {
+        Keeper keeper = keepers.get(charge.node);
+        if (keeper == null && charge.newestMillis == Long.MIN_VALUE) {
+          continue;
+        }
+        var runs = wanted.computeIfAbsent(charge.node, _ -> new LinkedHashMap<>());
+        for (Run run : runsOfTask.get(task.id())) {
+          // A node may have runs from an earlier leader's list, so its first has them all.
+          if (keeper == null
+              || run.writtenMillis() <= charge.newestMillis
+              || keeper.runs.containsKey(run.object())) {
             runs.put(run.object(), run);
           }
         }
       }
     }
     listedEpoch = history.lastEpoch();
-    long count = ofTask.stream().mapToLong(List::size).sum();
+    long count = runsOfTask.stream().mapToLong(List::size).sum();
     listAgainAt = context.now() + Math.max(LEAST_LISTING_MILLIS, count / RUNS_A_MILLISECOND);
     return wanted;
   }
@@ -163,8 +198,12 @@ final class Warming {
     boolean told = base != 0 && keeper.toldToCompile;
     keeper.toldToCompile = told || compiles;
     Map<StoredObject, Run> had = base == 0 ? Map.of() : keeper.runs;
-    keeper.runs = runs;
     keeper.list = ++lists;
+    keeper.awaited.keySet().retainAll(runs.keySet());
+    runs.keySet().stream()
+        .filter(object -> !keeper.runs.containsKey(object))
+        .forEach(object -> keeper.awaited.put(object, keeper.list));
+    keeper.runs = runs;
     keeper.wholeList = base == 0 ? keeper.list : keeper.wholeList;
     keeper.sentAt = context.now();
     return new Warm(
@@ -186,7 +225,47 @@ final class Warming {
       keeper.warmth = answer.warmth();
       keeper.compiling = answer.compiling();
       keeper.list = answer.warmth() == null ? 0 : keeper.list;
+      if (answer.warmth() instanceof Warmth warmth) {
+        strikeOffFetched(keeper, answer.list(), warmth.missingBytes());
+      }
     }
+  }
+
+  /** A node fetches in the order of its lists, so what it lacks of one is what was added last. */
+  private static void strikeOffFetched(Keeper keeper, long list, long missingBytes) {
+    long left = missingBytes;
+    for (var each = keeper.awaited.reversed().entrySet().iterator(); each.hasNext(); ) {
+      var run = each.next();
+      if (run.getValue() <= list && left > 0) {
+        left -= run.getKey().length();
+      } else if (run.getValue() <= list) {
+        each.remove();
+      }
+    }
+  }
+
+  /** The bytes that a node has been told to fetch, and has not yet said that it has. */
+  long awaitedBytes(Member node) {
+    Keeper keeper = keepers.get(node);
+    return keeper == null
+        ? 0
+        : keeper.awaited.keySet().stream().mapToLong(StoredObject::length).sum();
+  }
+
+  /** The bytes of a task's runs that a node may lack. They must have been {@link #listed}. */
+  long lackingBytes(Member node, Plan.Task task) {
+    Keeper keeper = keepers.get(node);
+    return runsOfTask.get(task.id()).stream()
+        .map(Run::object)
+        .filter(
+            it -> keeper == null || !keeper.runs.containsKey(it) || keeper.awaited.containsKey(it))
+        .mapToLong(StoredObject::length)
+        .sum();
+  }
+
+  /** Whether the runs of an attempt's tasks have been listed. */
+  boolean listed(long ofAttempt) {
+    return attempt == ofAttempt && listedEpoch >= 0;
   }
 
   /** Whether lists have been sent, and every node has answered. */

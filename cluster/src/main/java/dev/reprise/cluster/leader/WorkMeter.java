@@ -1,108 +1,119 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.cluster.leader.Workload.Rate;
 import dev.reprise.protocol.ControlMessage.Usage;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Seating;
 import dev.reprise.runtime.TaskWork;
 import dev.reprise.store.manifest.Plan;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the totals that an attempt's nodes report into its {@link Workload}. */
+/**
+ * Turns the totals that an attempt's nodes report into its {@link Workload}. A task that moves is
+ * taken to cost what was predicted for its new node, until measurements there replace that.
+ */
 final class WorkMeter {
-  private static final long WINDOW_MILLIS = 4_000;
+  /** Rates are averages in which a reading of this age has a weight of 1/e. */
+  private static final double AVERAGE_MILLIS = 1_500;
+
+  private static final class Metered {
+    Rate rate = Rate.NONE;
+    long measuredMillis;
+
+    /** Its present owner's last report, and when that was made, by that node's clock. */
+    @Nullable TaskWork last;
+
+    long lastMillis;
+
+    /** Each owner counts from zero. */
+    long earlierOwnersEvents;
+
+    void add(TaskWork work, long atMillis) {
+      long millis = atMillis - lastMillis;
+      if (last != null && millis > 0 && work.nanos() >= last.nanos()) {
+        measuredMillis += millis;
+        rate =
+            rate.towards(
+                new Rate(
+                    (work.events() - last.events()) * 1e3 / millis,
+                    (work.nanos() - last.nanos()) / 1e6 / millis),
+                Math.expm1(-millis / AVERAGE_MILLIS)
+                    / Math.expm1(-measuredMillis / AVERAGE_MILLIS));
+      }
+      last = work;
+      lastMillis = atMillis;
+    }
+  }
 
   private final Plan plan;
+  private final List<Metered> tasks;
+  private final Map<Member, String> processors = new HashMap<>();
   private Seating seating;
-  private final Map<Member, List<Usage>> recent = new HashMap<>();
-
-  /** What each task had done when it was last reported, and the events of its earlier owners. */
-  private final Map<Integer, TaskWork> latest = new HashMap<>();
-
-  private final Map<Integer, Long> earlierEvents = new HashMap<>();
 
   WorkMeter(Plan plan, Seating seating) {
     this.plan = plan;
     this.seating = seating;
+    tasks = seating.places().stream().map(_ -> new Metered()).toList();
   }
 
-  /** Starts afresh, as tasks have moved. */
+  void add(Member node, Usage usage) {
+    processors.put(node, usage.processors());
+    for (TaskWork work : usage.tasks()) {
+      if (seating.nodes().get(seating.places().get(work.task())).equals(node)) {
+        tasks.get(work.task()).add(work, usage.atMillis());
+      }
+    }
+  }
+
+  /** Tasks have moved. */
   void reseat(Seating next) {
+    var speeds = new Speeds(latest());
     List<Member> before = seating.nodeOfTask();
     List<Member> after = next.nodeOfTask();
-    for (TaskWork work : List.copyOf(latest.values())) {
-      if (!before.get(work.task()).equals(after.get(work.task()))) {
-        earlierEvents.merge(work.task(), work.events(), Long::sum);
-        latest.remove(work.task());
+    for (int id = 0; id < tasks.size(); id++) {
+      Metered task = tasks.get(id);
+      if (!before.get(id).equals(after.get(id))) {
+        task.rate = new Rate(task.rate.events(), speeds.coresOn(after.get(id), id));
+        task.earlierOwnersEvents += task.last == null ? 0 : task.last.events();
+        task.last = null;
       }
     }
     seating = next;
-    recent.clear();
+    processors.keySet().retainAll(next.nodes());
   }
 
-  /** It ignores what a node says while its tasks are changing. */
-  void add(Member node, Usage usage) {
-    Set<Integer> tasks = seating.tasksOf(node);
-    if (!tasks.equals(usage.tasks().stream().map(TaskWork::task).collect(Collectors.toSet()))) {
-      return;
-    }
-    usage.tasks().forEach(work -> latest.put(work.task(), work));
-    List<Usage> known = recent.computeIfAbsent(node, _ -> new ArrayList<>());
-    known.add(usage);
-    while (known.size() > 2 && usage.atMillis() - known.get(1).atMillis() >= WINDOW_MILLIS) {
-      known.removeFirst();
-    }
-  }
-
-  /** Null until every node has been measured for long enough. */
+  /** Null until every task has been measured for long enough. */
   @Nullable Workload workload() {
-    var rates = new ArrayList<>(Collections.nCopies(seating.places().size(), Workload.Rate.NONE));
-    List<String> processors = new ArrayList<>();
-    for (Member node : seating.nodes()) {
-      List<Usage> known = recent.get(node);
-      if (known == null) {
-        return null;
-      }
-      Usage first = known.getFirst();
-      Usage last = known.getLast();
-      long millis = last.atMillis() - first.atMillis();
-      if (millis < WINDOW_MILLIS) {
-        return null;
-      }
-      processors.add(last.processors());
-      for (int i = 0; i < last.tasks().size(); i++) {
-        TaskWork was = first.tasks().get(i);
-        TaskWork is = last.tasks().get(i);
-        rates.set(
-            is.task(),
-            new Workload.Rate(
-                (is.events() - was.events()) * 1e3 / millis,
-                (is.nanos() - was.nanos()) / 1e6 / millis));
-      }
-    }
-    return new Workload(plan, seating, processors, rates);
+    return tasks.stream().allMatch(task -> task.measuredMillis >= AVERAGE_MILLIS) ? latest() : null;
   }
 
-  /** The last that each source task reported, or nothing until every node has. */
+  private Workload latest() {
+    return new Workload(
+        plan,
+        seating,
+        processors.values().stream().distinct().count() <= 1,
+        tasks.stream().map(task -> task.rate).toList());
+  }
+
+  /** The last that each source task reported, or nothing while one has yet to. */
   List<TaskWork> sources() {
-    List<Plan.Task> tasks = plan.tasks();
-    return recent.size() < seating.nodes().size()
-        ? List.of()
-        : recent.values().stream()
-            .flatMap(known -> known.getLast().tasks().stream())
-            .filter(work -> tasks.get(work.task()).operator().kind() == Plan.Kind.SOURCE)
-            .map(work ->
-                new TaskWork(
-                    work.task(),
-                    work.events() + earlierEvents.getOrDefault(work.task(), 0L),
-                    work.nanos(),
-                    work.backlog()))
+    List<Metered> sources =
+        plan.tasks().stream()
+            .filter(task -> task.operator().kind() == Plan.Kind.SOURCE)
+            .map(task -> tasks.get(task.id()))
             .toList();
+    return sources.stream().anyMatch(task -> task.last == null)
+        ? List.of()
+        : sources.stream().map(WorkMeter::inAttempt).toList();
+  }
+
+  private static TaskWork inAttempt(Metered task) {
+    TaskWork last = Objects.requireNonNull(task.last);
+    return new TaskWork(
+        last.task(), task.earlierOwnersEvents + last.events(), last.nanos(), last.backlog());
   }
 }

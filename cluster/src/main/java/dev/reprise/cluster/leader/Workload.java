@@ -3,21 +3,26 @@ package dev.reprise.cluster.leader;
 import dev.reprise.protocol.Seating;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * What an attempt's tasks have been doing for the last few seconds.
  *
- * @param processors of each of the seating's nodes
+ * @param sharedCores whether all its nodes take turns on the same cores of one machine
  * @param tasks by id
  */
-record Workload(Plan plan, Seating seating, List<String> processors, List<Rate> tasks) {
+record Workload(Plan plan, Seating seating, boolean sharedCores, List<Rate> tasks) {
   /** The events that a task handles in a second, and the share of a core that it takes. */
   record Rate(double events, double cores) {
     static final Rate NONE = new Rate(0, 0);
 
     Rate plus(Rate other) {
       return new Rate(events + other.events, cores + other.cores);
+    }
+
+    /** The rate that lies this share of the way to another. */
+    Rate towards(Rate other, double share) {
+      return new Rate(
+          events + share * (other.events - events), cores + share * (other.cores - cores));
     }
   }
 
@@ -51,25 +56,5 @@ record Workload(Plan plan, Seating seating, List<String> processors, List<Rate> 
       loads[node] += tasks.get(task).cores / seating.nodes().get(node).cores();
     }
     return loads;
-  }
-
-  /**
-   * How much a core of each node does, beside the average: the time that its events would take at
-   * their operators' mean cost, over the time that they took.
-   */
-  double[] speeds() {
-    double[] expected = new double[seating.nodes().size()];
-    double[] taken = new double[expected.length];
-    for (Plan.Operator operator : plan.operators()) {
-      Rate all = total(operator);
-      for (Plan.Task task : all.events > 0 ? plan.tasks(operator.name()) : List.<Plan.Task>of()) {
-        int node = seating.places().get(task.id());
-        expected[node] += tasks.get(task.id()).events * all.cores / all.events;
-        taken[node] += tasks.get(task.id()).cores;
-      }
-    }
-    return IntStream.range(0, taken.length)
-        .mapToDouble(node -> taken[node] > 0 ? Math.clamp(expected[node] / taken[node], 0.2, 5) : 1)
-        .toArray();
   }
 }

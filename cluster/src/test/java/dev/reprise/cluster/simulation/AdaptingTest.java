@@ -7,8 +7,11 @@ import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.Scaling;
+import dev.reprise.store.manifest.Seats;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,29 +153,32 @@ class AdaptingTest {
   }
 
   @Test
-  void nodesThatTakeTurnsAtBeingSlowOrAreFarFromSaturatedKeepTheirTasks() {
-    start(4, 8, 1.8);
-    for (int turn = 0; turn < 12; turn++) {
-      rig.world.nodes.get(turn % 4).speed = 0.5;
-      rig.time.run(6_000);
-      rig.world.nodes.get((turn + 1) % 4).speed = 0.5;
-      rig.time.run(1_000);
-      rig.world.nodes.get(turn % 4).speed = 1;
-    }
-    rig.world.nodes.getFirst().speed = 0.58;
-    rig.time.run(40_000);
+  void aSlowNodeThatIsFarFromSaturatedKeepsItsTasks() {
+    start(4, 8, 0.6);
+    rig.world.nodes.getFirst().speed = 0.5;
+    rig.time.run(100_000);
 
     assertThat(ledger.seatings()).isOne();
   }
 
   @Test
-  void heirsFetchNothingForTwoMinutesWhileTheirPipelineIsBehind() {
-    start(2, 2, 9);
-    rig.time.run(70_000);
-    assertThat(rig.world.nodes).allMatch(node -> node.disk.kept().isEmpty());
+  void tasksFollowNodesThatTakeTurnsAtBeingSlowAndKeepTheirHomes() {
+    start(4, 8, 2.2);
+    Seats first = ledger.history().seats();
+    for (int turn = 0; turn < 8; turn++) {
+      SimulatedNode slow = rig.world.nodes.get(turn % 4);
+      slow.speed = 0.5;
+      assertThat(rig.timeUntil(() -> input.peak() > 2.2 && !input.behind())).isLessThan(15_000);
+      rig.time.run(5_000);
+      slow.speed = 1;
+    }
 
-    rig.time.run(30_000);
-    assertThat(rig.world.nodes).noneMatch(node -> node.disk.kept().isEmpty());
+    Seats last = ledger.history().seats();
+    assertThat(ledger.history().attempt()).isOne();
+    assertThat(ledger.history().version().plan().tasks("count"))
+        .allMatch(task ->
+            Set.of(first.owner(task), first.heir(task))
+                .equals(Set.of(last.owner(task), last.heir(task))));
   }
 
   @Test
@@ -244,15 +250,42 @@ class AdaptingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1.2,6000,16000", "1.2,1000000,22000", "0.1,6000,10000", "9,6000,10000"})
-  void aJoinWaitsAWhileForCompiledCodeOnlyIfThatKeepsOutputFresh(
-      double cores, long compileMillis, long joinMillis) {
-    start(3, 4, cores);
-    SimulatedNode joiner = rig.world.addNode();
-    joiner.compileMillis = compileMillis;
+  @ValueSource(doubles = {0.1, 1.2, 9})
+  void aNewNodeHasOneTaskWithinThreeSecondsAndItsShareSoonAfter(double cores) {
+    start(3, 8, cores);
+    String joiner = rig.world.addNode().member.address();
+    LongSupplier owned = () -> ledger.hostOfTask.values().stream().filter(joiner::equals).count();
+
+    assertThat(rig.timeUntil(() -> owned.getAsLong() > 0)).isLessThan(3_000);
+    assertThat(owned.getAsLong()).isOne();
+    rig.time.run(30_000);
+    assertThat(input.peak()).isGreaterThan(cores < 1 ? 2 : 3.9);
+    assertThat(ledger.history().attempt()).isOne();
+  }
+
+  @Test
+  void aNodeThatEndedSoonAfterItsLastStartGetsNoWorkAtFirst() {
+    start(3, 4, 1.2);
+    SimulatedNode brief = rig.world.addNode();
+    rig.timeUntil(() -> ledger.history().nodes().size() == 4);
+    rig.world.kill(brief, false);
+    rig.timeToResume(ledger);
+    rig.world.restart();
 
     assertThat(rig.timeUntil(() -> ledger.history().nodes().size() == 4))
-        .isBetween(joinMillis, joinMillis + 3_000);
+        .isBetween(10_000L, 13_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.2,6000,6000", "1.2,1000000,12000", "0.1,6000,0", "9,6000,0"})
+  void aRescaleWaitsAWhileForCompiledCodeOnlyIfThatKeepsOutputFresh(
+      double cores, long compileMillis, long waitMillis) {
+    start(4, 3, cores);
+    rig.world.nodes.forEach(node -> node.compileMillis = compileMillis);
+    rig.world.ask(new Request.Rescale("p", 4), _ -> {});
+
+    assertThat(rig.timeUntil(() -> ledger.history().nodes().size() == 4))
+        .isBetween(waitMillis, waitMillis + 3_000);
     rig.status(new Request.Cancel("p"));
     rig.time.run(26_000);
     assertThat(rig.world.nodes).allMatch(node -> node.compilations == 0);

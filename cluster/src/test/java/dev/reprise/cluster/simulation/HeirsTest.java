@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +89,41 @@ class HeirsTest {
   }
 
   @Test
+  void newHeirsGiveWayWhileThePipelineIsBehindAndTheOthersKeepWhatTheyHave() {
+    rig = new Rig(1, 3);
+    rig.world.runBytes = 20_000_000;
+    rig.world.leastRunsMerged = 1_000;
+    ModelLoad input = rig.world.input = new ModelLoad(rig.world, 1);
+    ledger = rig.start("p", 6);
+    rig.time.run(50_000);
+    SimulatedNode lost = rig.except(rig.leader("p")).getFirst();
+    List<SimulatedNode> left = rig.except(lost);
+    Supplier<List<StoredObject>> kept =
+        () -> left.stream().flatMap(node -> node.disk.kept().stream()).toList();
+    input.cores = 4;
+    rig.time.run(5_000);
+    List<StoredObject> before = kept.get();
+
+    rig.world.kill(lost, false);
+    rig.time.run(6_000);
+    assertThat(kept.get()).containsAll(before).hasSizeLessThan(before.size() + 8);
+
+    // Old runs of the two tasks that kept their heirs, and then a helping for each new heir.
+    rig.time.run(50_000);
+    int upkept = kept.get().size();
+    rig.time.run(10_000);
+    assertThat(upkept).isLessThan(2 * before.size());
+    assertThat(kept.get().size()).isGreaterThan(upkept + 30);
+
+    input.cores = 0.1;
+    rig.timeUntil(() -> !input.behind());
+    rig.time.run(90_000);
+    rig.world.kill(left.getLast(), false);
+    rig.timeToResume(ledger);
+    assertThat(ledger.coldestStart).isLessThanOrEqualTo(FEW_RUNS);
+  }
+
+  @Test
   void anHeirThatMissedSomeChangesGetsTheWholeList() {
     start(1, 2, 1);
     SimulatedNode leader = rig.leader("p");
@@ -118,8 +155,12 @@ class HeirsTest {
     assertThat(ledger.rolledBack).isZero();
     assertThat(ledger.coldestStart).isLessThanOrEqualTo(FEW_RUNS);
     assertThat(ledger.hostOfTask.equals(before)).isEqualTo(change == Planned.UPGRADE);
-    rig.time.run(50_000);
-    assertThat(ledger.seatings()).isEqualTo(2);
+    rig.time.run(20_000);
+    long seatings = ledger.seatings();
+    rig.time.run(30_000);
+    assertThat(ledger.seatings()).isEqualTo(seatings);
+    assertThat(ledger.regroupings()).isEqualTo(2);
+    assertThat(ledger.coldestStart).isLessThanOrEqualTo(FEW_RUNS);
   }
 
   /**

@@ -160,6 +160,18 @@ final class Ledger {
     return history().attempt() + (history().moves() == null ? 0 : history().moves().count());
   }
 
+  /** How many times it has started, or gained or lost a node. That may take several moves. */
+  long regroupings() {
+    long count = 0;
+    List<Object> last = List.of(0L, List.of());
+    for (History each : histories) {
+      List<Object> group = List.of(each.attempt(), each.nodes());
+      count += group.equals(last) ? 0 : 1;
+      last = group;
+    }
+    return count;
+  }
+
   /** Whether this request ever made a version. */
   boolean made(String request) {
     return histories.stream()

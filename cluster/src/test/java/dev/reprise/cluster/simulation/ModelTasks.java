@@ -298,7 +298,7 @@ final class ModelTasks implements NodeShare {
   public List<TaskWork> work() {
     ModelLoad input = node.world.input;
     return input == null
-        ? List.of()
+        ? tasks.stream().map(task -> new TaskWork(task.id(), 0, 0, null)).toList()
         : tasks.stream().map(task -> input.work(task, assignment.attempt())).toList();
   }
 

@@ -132,7 +132,7 @@ class PlacementTest {
       rig.world.loads.put("p1", 0.1);
       rig.time.run(30_000);
     }
-    assertThat(seatings("p1")).isLessThanOrEqualTo(8);
+    assertThat(rig.world.ledger("p1").regroupings()).isLessThanOrEqualTo(8);
   }
 
   @Test

@@ -54,7 +54,7 @@ class SickNodeTest {
       node.illness = runsOn(node) ? Illness.SLOW_PROCESSOR : Illness.NONE;
       rig.time.run(1_000);
     }
-    assertThat(ledger.seatings()).isBetween(6L, 16L);
+    assertThat(ledger.regroupings()).isBetween(6L, 16L);
   }
 
   @Test

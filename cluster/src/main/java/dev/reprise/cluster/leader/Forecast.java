@@ -1,0 +1,90 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.protocol.Member;
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The share of each node's cores that a pipeline would take, as its tasks are moved on paper. */
+final class Forecast {
+  /**
+   * A lighter pipeline is made up to this load by equal weights on its tasks. So it spreads by
+   * their number, ready for more input, and ignores differences that do it no harm.
+   */
+  private static final double LEAST_LOAD = 0.5;
+
+  private final Speeds speeds;
+  private final boolean measured;
+  private final double padding;
+  private final double meanCores;
+  private final List<Member> owners;
+  private final Map<Member, Double> loads = new HashMap<>();
+  private final Map<Member, Integer> counts = new HashMap<>();
+  private final Map<String, Map<Member, Double>> loadsByOperator = new HashMap<>();
+  private final Map<String, Double> shareOfOperator = new HashMap<>();
+
+  Forecast(Workload work, List<Member> team) {
+    speeds = new Speeds(work);
+    // Nodes that take turns on the same cores would only hand each other their waits.
+    measured = !work.sharedCores();
+    owners = new ArrayList<>(work.seating().nodeOfTask());
+    double taken = measured ? work.cores() : 0;
+    double cores = Math.max(taken, LEAST_LOAD * team.stream().mapToInt(Member::cores).sum());
+    padding = (cores - taken) / owners.size();
+    meanCores = cores / owners.size();
+    for (Plan.Task task : work.plan().tasks()) {
+      count(task, 1);
+      shareOfOperator.merge(task.operator().name(), cores(task, owner(task)) / cores, Double::sum);
+    }
+  }
+
+  Member owner(Plan.Task task) {
+    return owners.get(task.id());
+  }
+
+  int tasksOn(Member node) {
+    return counts.getOrDefault(node, 0);
+  }
+
+  double load(Member node) {
+    return loads.getOrDefault(node, 0.0);
+  }
+
+  /** What a task adds to a node's load. */
+  double load(Plan.Task task, Member node) {
+    return cores(task, node) / node.cores();
+  }
+
+  /** The load that a node would have if it had as much of every operator as of this one. */
+  double loadLike(Plan.Operator operator, Member node) {
+    return loadsByOperator.getOrDefault(operator.name(), Map.of()).getOrDefault(node, 0.0)
+        / shareOfOperator.getOrDefault(operator.name(), 1.0);
+  }
+
+  /** A task's cost, as a multiple of the mean. */
+  double size(Plan.Task task) {
+    return cores(task, owner(task)) / meanCores;
+  }
+
+  void move(Plan.Task task, Member to) {
+    count(task, -1);
+    owners.set(task.id(), to);
+    count(task, 1);
+  }
+
+  private double cores(Plan.Task task, Member node) {
+    return padding + (measured ? speeds.coresOn(node, task.id()) : 0);
+  }
+
+  private void count(Plan.Task task, int times) {
+    Member owner = owner(task);
+    double load = times * load(task, owner);
+    counts.merge(owner, times, Integer::sum);
+    loads.merge(owner, load, Double::sum);
+    loadsByOperator
+        .computeIfAbsent(task.operator().name(), _ -> new HashMap<>())
+        .merge(owner, load, Double::sum);
+  }
+}

@@ -1,0 +1,208 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.protocol.Member;
+import dev.reprise.protocol.Seating;
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Evens out the loads of an attempt's nodes, a few tasks at a time. One rule serves a machine that
+ * slows down or recovers, a node that joins, and the survivors of a loss or a drain.
+ *
+ * <p>A step gives a keyed task to its heir, or a source's task to any node. Its <i>gap</i> is how
+ * far the taker's load would then still be below the giver's load of now. Gaps add up over time to
+ * a node's <i>strain</i>, so a wide one is acted on at once, a narrow one if it lasts, and noise
+ * never. Then steps are taken while they have a gap, and all is measured again.
+ *
+ * <p>journal/balancing-by-small-steps.md has the figures behind each constant.
+ */
+final class SmallSteps {
+  private static final Logger LOG = LoggerFactory.getLogger(SmallSteps.class);
+
+  /** A gap this narrow adds no strain. Like machines differ by about as much. */
+  private static final double NOISE = 0.08;
+
+  /** The strain at which tasks move: a gap, less the noise, times the seconds that it lasted. */
+  private static final double BEARABLE = 0.25;
+
+  /** A task with less than this share of the mean cost is not worth a move. */
+  private static final double LEAST_SIZE = 0.1;
+
+  /** So many of the idlest nodes are tried for a source's task. */
+  private static final int TAKERS = 4;
+
+  /** Where the keyed tasks can go. */
+  interface Homes {
+    @Nullable Member heir(Plan.Task task);
+
+    /** Whether a task could start on its heir with little to fetch. */
+    boolean isWarm(Plan.Task task);
+
+    /** Has a task made warm soon. */
+    void want(Plan.Task task);
+  }
+
+  /** What a step costs, beside one of a source. A keyed task leaves its memory behind. */
+  private enum Price {
+    SOURCE(1),
+    WARM(2),
+    COLD(4);
+
+    final int times;
+
+    Price(int times) {
+      this.times = times;
+    }
+  }
+
+  private record Step(Plan.Task task, Member from, Member to, Price price, double gap) {}
+
+  /** A better seating, and the reason that `status` gives for it. */
+  record Move(Seating seating, String why) {}
+
+  private final Map<Member, Double> strains = new HashMap<>();
+  private @Nullable Seating seating;
+
+  /**
+   * The move to make now, if any. Call it about once a second.
+   *
+   * @param team the nodes that are to share the tasks, whether or not they have any yet
+   * @param seconds since the last call
+   */
+  @Nullable Move next(Workload work, List<Member> team, Homes homes, double seconds) {
+    if (!work.seating().equals(seating)) {
+      seating = work.seating();
+      strains.clear();
+    }
+    var round = new Round(work, team, homes);
+    Map<Member, Double> gaps = new HashMap<>();
+    round.possible().forEach(step -> gaps.merge(step.from, step.gap, Math::max));
+    for (Member node : work.seating().nodes()) {
+      double added = (gaps.getOrDefault(node, 0.0) - NOISE) * seconds;
+      strains.put(node, Math.clamp(strains.getOrDefault(node, 0.0) + added, 0, BEARABLE));
+    }
+    LOG.atDebug().log(() -> round.describe(strains));
+    if (!strains.containsValue(BEARABLE)) {
+      return null;
+    }
+    List<Member> owners = new ArrayList<>(work.seating().nodeOfTask());
+    Step first = null;
+    for (Step step; (step = round.take()) != null; ) {
+      if (step.price == Price.COLD) {
+        homes.want(step.task);
+      } else {
+        owners.set(step.task.id(), step.to);
+        first = first == null ? step : first;
+      }
+    }
+    if (first == null) {
+      return null;
+    }
+    Set<Member> inOrder = new LinkedHashSet<>(work.seating().nodes());
+    inOrder.addAll(owners);
+    inOrder.retainAll(Set.copyOf(owners));
+    List<Member> nodes = List.copyOf(inOrder);
+    return new Move(
+        new Seating(nodes, owners.stream().map(nodes::indexOf).toList()),
+        work.seating().nodes().contains(first.to)
+            ? first.from + " had more than its share"
+            : "more nodes became available");
+  }
+
+  /** The steps that are taken together, at one barrier. */
+  private static final class Round {
+    private final Forecast forecast;
+    private final List<Member> team;
+    private final List<Plan.Task> unmoved;
+    private final Map<Integer, Member> heirs = new HashMap<>();
+    private final Map<Integer, Price> prices = new HashMap<>();
+    private final Map<Member, Double> gained = new HashMap<>();
+
+    Round(Workload work, List<Member> team, Homes homes) {
+      this.team = team;
+      forecast = new Forecast(work, team);
+      unmoved = new ArrayList<>(work.plan().tasks());
+      unmoved.removeIf(task -> forecast.size(task) < LEAST_SIZE);
+      Set<Member> members = Set.copyOf(team);
+      for (Plan.Task task : unmoved) {
+        if (task.operator().kind() == Plan.Kind.SOURCE) {
+          prices.put(task.id(), Price.SOURCE);
+        } else if (homes.heir(task) instanceof Member heir && members.contains(heir)) {
+          heirs.put(task.id(), heir);
+          prices.put(task.id(), homes.isWarm(task) ? Price.WARM : Price.COLD);
+        }
+      }
+    }
+
+    String describe(Map<Member, Double> strains) {
+      return team.stream()
+          .map(node ->
+              "%s %d %.2f %.2f"
+                  .formatted(
+                      node,
+                      forecast.tasksOn(node),
+                      forecast.load(node),
+                      strains.getOrDefault(node, 0.0)))
+          .collect(Collectors.joining(", ", "Tasks, load and strain: ", ""));
+    }
+
+    /** The steps that have a gap. A node keeps one task, by which it is still measured. */
+    List<Step> possible() {
+      List<Member> idlest =
+          team.stream()
+              .filter(this::hasRoom)
+              .sorted(Comparator.comparingDouble(forecast::load))
+              .limit(TAKERS)
+              .toList();
+      List<Step> steps = new ArrayList<>();
+      for (Plan.Task task : unmoved) {
+        Member from = forecast.owner(task);
+        Price price = prices.get(task.id());
+        if (price != null && forecast.tasksOn(from) > 1) {
+          for (Member to : heirs.get(task.id()) instanceof Member heir ? List.of(heir) : idlest) {
+            double gap = forecast.load(from) - forecast.load(to) - forecast.load(task, to);
+            if (gap > NOISE / 2 && hasRoom(to)) {
+              steps.add(new Step(task, from, to, price, gap));
+            }
+          }
+        }
+      }
+      return steps;
+    }
+
+    /** A new node may be very slow, so none much more than doubles its load in one round. */
+    private boolean hasRoom(Member node) {
+      return 2 * gained.getOrDefault(node, 0.0) <= forecast.load(node);
+    }
+
+    @Nullable Step take() {
+      Step best = possible().stream().max(Comparator.comparingDouble(this::worth)).orElse(null);
+      if (best != null) {
+        unmoved.removeIf(task -> task.id() == best.task.id());
+        gained.merge(best.to, forecast.load(best.task, best.to), Double::sum);
+        forecast.move(best.task, best.to);
+      }
+      return best;
+    }
+
+    /**
+     * A step is worth more if it also evens out its own operator. Otherwise a new node would get
+     * only sources, and relieve nobody's memory or disk.
+     */
+    private double worth(Step step) {
+      Plan.Operator operator = step.task.operator();
+      double ownGap = forecast.loadLike(operator, step.from) - forecast.loadLike(operator, step.to);
+      return forecast.size(step.task) * (step.gap + ownGap) / step.price.times;
+    }
+  }
+}
