@@ -8,8 +8,11 @@ public interface LocalTasks extends Deployment {
   /** Takes what other nodes send to these tasks. */
   Peer peer();
 
-  /** Whether a source here has a backlog. Any thread may ask. */
-  boolean behind();
+  /**
+   * How long their batches may wait on a link. That has no limit while a source here has a backlog.
+   * Any thread may ask.
+   */
+  long patienceNanos();
 
   /** Completes once the tasks have been closed, have stopped, and have freed their memory. */
   CompletableFuture<Void> stopped();

@@ -66,6 +66,9 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   /** The pipeline's classes, once a task has loaded them. */
   volatile Reference<ClassLoader> loader = new WeakReference<>(null);
 
+  /** The pipeline's {@link Linger}, once a task has defined it. */
+  volatile long lingerNanos;
+
   /** Only the watchdog uses it. */
   int ticksSinceClosed;
 
@@ -312,9 +315,13 @@ final class RunningTasks implements LocalTasks, Recording.Load {
         : 0;
   }
 
-  @Override
-  public boolean behind() {
+  boolean behind() {
     return sources.stream().anyMatch(SourceRunner::behind);
+  }
+
+  @Override
+  public long patienceNanos() {
+    return behind() ? Long.MAX_VALUE : lingerNanos;
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.reprise.engine.graph.SharedKeys;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
+import dev.reprise.host.Beats;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Credit;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * Empties a task's outbox: onto channels, waiting for their credit, and into staged output.
  *
  * <p>A route goes when it is full. Otherwise its records linger, for longer the wider the shuffle,
- * so that many small batches don't cost more than their records.
+ * so that many small batches don't cost more than their records. They also wait for the next beat
+ * of the pipeline's {@link Linger}.
  */
 final class Shipper {
   private static final int ALL_EDGES_BYTES = 512 << 10;
@@ -332,18 +334,24 @@ final class Shipper {
     return false;
   }
 
+  /** When the next flush is due, if the last was at {@code since}. */
+  private long dueAt(long since, int lingers) {
+    return since
+        + Math.max(lingers * lingerNanos, Beats.untilNext(since, runner.owner.lingerNanos));
+  }
+
   void flushIfOverdue(long now) {
-    if (now - flushedAt >= lingerNanos * LINGERS_WHEN_BUSY) {
+    if (now - dueAt(flushedAt, LINGERS_WHEN_BUSY) >= 0) {
       flush(now);
     }
   }
 
   /** Returns 0 if it flushed, or else the nanoseconds until it must. */
   long flushIfIdle(long now) {
-    long untilWatermarks = watermarksSentAt + lingerNanos * LINGERS_WHEN_BUSY - now;
+    long untilWatermarks = dueAt(watermarksSentAt, LINGERS_WHEN_BUSY) - now;
     long wait = Long.MAX_VALUE;
     if (outbox.nextInUse(0) >= 0) {
-      wait = flushedAt + lingerNanos * (Carriers.saturated() ? LINGERS_WHEN_BUSY : 1) - now;
+      wait = dueAt(flushedAt, Carriers.saturated() ? LINGERS_WHEN_BUSY : 1) - now;
     }
     wait = hasNews() ? Math.min(wait, untilWatermarks) : wait;
     for (Sink sink : sinks) {
@@ -385,7 +393,7 @@ final class Shipper {
   }
 
   long longestLingerNanos() {
-    return lingerNanos * LINGERS_WHEN_BUSY;
+    return Math.max(lingerNanos * LINGERS_WHEN_BUSY, runner.owner.lingerNanos);
   }
 
   /** The latest news of the lowest watermark among this operator's tasks. */

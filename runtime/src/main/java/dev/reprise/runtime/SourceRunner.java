@@ -457,7 +457,7 @@ final class SourceRunner extends TaskRunner {
       ranOutAt = now;
     }
     readAll = wait == 0;
-    return readAll ? schedule.end(now) : wait;
+    return readAll ? schedule.end(now, owner.lingerNanos) : wait;
   }
 
   /**
@@ -546,7 +546,7 @@ final class SourceRunner extends TaskRunner {
       coordination.partitionEnded(task.watermark() == Long.MAX_VALUE);
     }
     rate.spend(count);
-    schedule.read(partition, count, read.status() != Source.Status.MORE);
+    schedule.read(partition, count, read.status());
     lead.read(read.bytes(), task.watermark(), now, shipper.longestLingerNanos());
     pollNanos = SHORTEST_POLL_NANOS;
     return count > 0;

@@ -296,6 +296,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       Dataflow dataflow = define();
       IgnoredFields.refuseUnlessAllowed(
           dataflow.stage(self.operator().name()), owner.assignment.submission().parameters());
+      owner.lingerNanos = Linger.nanos(owner.assignment.submission(), dataflow);
       await(awaitedOutset);
       restore(awaitedOutset.join());
       task = open(dataflow);
@@ -360,7 +361,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return task;
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
   private void loop() throws IOException {
     long turnStart = System.nanoTime();
     long now = turnStart;
@@ -398,9 +398,23 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         }
       } else if (now - turnStart > TURN_NANOS && now - turnStart > owner.longestTurnNanos()) {
         shipper.flushIfOverdue(now);
-        Thread.yield();
+        giveWay(now);
         turnStart = now = System.nanoTime();
       }
+    }
+  }
+
+  /**
+   * Tasks that lingered all have work at once. Their queueing for a core is then no sign of load.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
+  private void giveWay(long now) {
+    if (now - busySince < owner.lingerNanos && !Carriers.saturated()) {
+      meter.begin(TaskMeter.Activity.IDLE, now);
+      Thread.yield();
+      meter.begin(TaskMeter.Activity.BUSY, System.nanoTime());
+    } else {
+      Thread.yield();
     }
   }
 

@@ -41,6 +41,10 @@ final class LocalPipeline implements AutoCloseable {
   List<TaskSnapshot> snapshots = List.of();
   long late;
   boolean holds;
+
+  /** It sets the {@link Linger}, since the test itself ends each epoch. */
+  long epochMillis = Long.getLong("epochMillis", 1);
+
   String input;
   String output = "unused";
   Plan plan;
@@ -106,7 +110,8 @@ final class LocalPipeline implements AutoCloseable {
     plan = Planner.plan(() -> definition, Map.of(), inputs, outputs, parallelism);
     oncePlanned.run();
     var code = new StoredObject("none", 0, 0);
-    var submission = new Submission("test", code, Map.of(), inputs, outputs, 1, List.of(captured));
+    var submission =
+        new Submission("test", code, Map.of(), inputs, outputs, epochMillis, List.of(captured));
     Set<Integer> tasks = plan.tasks().stream().map(Plan.Task::id).collect(toSet());
     capture = Set.of(captured);
     reports = new LinkedBlockingQueue<>();

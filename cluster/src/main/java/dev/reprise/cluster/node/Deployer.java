@@ -92,7 +92,7 @@ final class Deployer {
     try {
       LocalTasks tasks = worker.deploy(assignment, loaded.code, connections, reports);
       exchange.receiveInto(tasks.peer());
-      exchange.takeTimeWhile(tasks::behind);
+      exchange.lingerWithin(tasks::patienceNanos);
       return new Connected(assignment, tasks, connections, loaded);
     } catch (RuntimeException e) {
       exchange.close();

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** One attempt's batches and grants, between this node and the others. */
 public final class Exchange implements AutoCloseable {
@@ -29,7 +29,7 @@ public final class Exchange implements AutoCloseable {
   private final Map<Address, Link.Stream> streams = new HashMap<>();
   private final Set<Link> toCall = new HashSet<>();
   private final Semaphore calls = new Semaphore(CALLS_AT_ONCE);
-  private volatile BooleanSupplier unhurried = () -> false;
+  private volatile LongSupplier patienceNanos = () -> 0;
   private volatile int peers;
   private volatile boolean lost;
   private boolean closed;
@@ -86,11 +86,11 @@ public final class Exchange implements AutoCloseable {
 
   /**
    * How long frames may wait for a fuller packet. With many peers that is longer, so that a node
-   * sends no more packets in all. Records that are working off a backlog have no latency to save.
+   * sends no more packets in all. Records that have no latency to save wait four times as long.
    */
   private long tickNanos() {
     long tick = TICK_NANOS * Integer.highestOneBit(Math.max(1, (peers + 1) / NODES_A_TICK));
-    return Math.min(unhurried.getAsBoolean() ? 4 * tick : tick, LONGEST_TICK_NANOS);
+    return Math.min(patienceNanos.getAsLong() >= 4 * tick ? 4 * tick : tick, LONGEST_TICK_NANOS);
   }
 
   private void lose(String why) {
@@ -130,9 +130,9 @@ public final class Exchange implements AutoCloseable {
     }
   }
 
-  /** Lets batches wait for fuller packets while that holds. It must be quick, and never block. */
-  public void takeTimeWhile(BooleanSupplier behind) {
-    unhurried = behind;
+  /** Lets batches wait for fuller packets for up to so long. It must be quick, and never block. */
+  public void lingerWithin(LongSupplier nanos) {
+    patienceNanos = nanos;
   }
 
   /** Drops all that is queued, and all that arrives later. */

@@ -1,5 +1,6 @@
 package dev.reprise.protocol.net;
 
+import dev.reprise.host.Beats;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
@@ -212,7 +213,7 @@ final class Link {
     }
     if (startTimer) {
       // Every link ticks at the same moments, so the loop wakes once for all of them.
-      long delay = tick - Math.floorMod(System.nanoTime(), tick);
+      long delay = Beats.untilNext(System.nanoTime(), tick);
       var _ = socket.eventLoop().schedule(() -> flush(socket, true), delay, TimeUnit.NANOSECONDS);
     }
   }
@@ -346,6 +347,9 @@ final class Link {
     @Override
     public void announce(int shuffle, int producer, long watermark, @Nullable Barrier barrier) {
       add(new Announcement(shuffle, producer, watermark, barrier));
+      if (barrier != null) {
+        flushSoon();
+      }
     }
 
     @Override
