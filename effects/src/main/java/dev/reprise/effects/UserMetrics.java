@@ -64,6 +64,13 @@ public final class UserMetrics {
     };
   }
 
+  /** Goes on from the values that the task had on another node. */
+  public void takeOver(Values earlier) {
+    earlier.counters.forEach((name, count) -> counts.put(name, new AtomicLong(count)));
+    earlier.gauges.forEach((name, level) ->
+        levelBits.put(name, new AtomicLong(Double.doubleToRawLongBits(level.sum))));
+  }
+
   public Values read() {
     if (counts.isEmpty() && levelBits.isEmpty()) {
       return Values.NONE;

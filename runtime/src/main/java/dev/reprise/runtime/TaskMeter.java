@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.effects.UserMetrics;
+import dev.reprise.runtime.exchange.Handover;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up how one task spends its time. The task's thread writes it, and any may read it. */
@@ -21,6 +22,7 @@ final class TaskMeter {
   private long since;
   private long events;
   private long eventsElsewhere;
+  private long remakesElsewhere;
   private long remakes;
   private long watermark = Long.MIN_VALUE;
   private boolean idle;
@@ -41,8 +43,9 @@ final class TaskMeter {
   }
 
   /** Has gauges go on from where they stood on the task's last node. */
-  synchronized void takeOver(long earlierEvents, long emittedWatermark) {
-    eventsElsewhere = earlierEvents;
+  synchronized void takeOver(Handover.Tally earlier, long emittedWatermark) {
+    eventsElsewhere = earlier.events();
+    remakesElsewhere = earlier.remakes();
     watermark = emittedWatermark;
   }
 
@@ -76,10 +79,6 @@ final class TaskMeter {
     return events;
   }
 
-  synchronized long eventsElsewhere() {
-    return eventsElsewhere;
-  }
-
   synchronized OperatorGauge read(
       String operator, int task, boolean behind, @Nullable String held, boolean live, long now) {
     var totals =
@@ -106,7 +105,7 @@ final class TaskMeter {
         idle,
         held,
         live,
-        remakes,
+        remakesElsewhere + remakes,
         false,
         UserMetrics.Values.NONE);
   }

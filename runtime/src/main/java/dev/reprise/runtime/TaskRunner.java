@@ -153,7 +153,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private Outset meterFrom(Outset from) {
     Handover moved = from.handover();
     if (moved != null) {
-      meter.takeOver(moved.events(), moved.emittedWatermark());
+      meter.takeOver(moved.tally(), moved.emittedWatermark());
+      taskEffects.outside.metrics.takeOver(moved.tally().own());
     }
     return from;
   }
@@ -602,7 +603,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
               barrier,
               task.recordedWatermark(),
               task.emittedWatermark(),
-              meter.eventsElsewhere() + events,
+              tally(),
               shipper.leave(),
               keyedHandover(),
               sourceHandover());
@@ -614,6 +615,13 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     held = barrier.holds();
     beginEpoch();
     return true;
+  }
+
+  private Handover.Tally tally() {
+    meter.stepped(
+        events, task.outbox().remakes(), task.emittedWatermark(), idle(), System.nanoTime());
+    OperatorGauge last = gauge();
+    return new Handover.Tally(last.events(), last.remakes(), last.metrics());
   }
 
   /** The watermark of its input after all that it has been sent. */

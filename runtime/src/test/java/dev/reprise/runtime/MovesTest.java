@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Counter;
 import dev.reprise.api.Message;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
@@ -36,14 +37,20 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a task knows outside its snapshot goes with it, and its absence makes no record late. */
 class MovesTest {
   private static final PipelineDefinition COUNTS =
-      pipeline ->
-          pipeline
-              .read("in", Long.class)
-              .eventTime(time -> time, Duration.ZERO)
-              .keyBy(time -> "" + time % 4)
-              .window(Windows.tumbling(Duration.ofMillis(10)))
-              .aggregate("count", Long.class, Aggregate.count(), (_, _, count) -> count)
-              .writeTo("out");
+      pipeline -> {
+        Counter seen = pipeline.counter("seen");
+        pipeline
+            .read("in", Long.class)
+            .eventTime(time -> time, Duration.ZERO)
+            .filter(_ -> {
+              seen.increment();
+              return true;
+            })
+            .keyBy(time -> "" + time % 4)
+            .window(Windows.tumbling(Duration.ofMillis(10)))
+            .aggregate("count", Long.class, Aggregate.count(), (_, _, count) -> count)
+            .writeTo("out");
+      };
 
   private static final Map<String, List<Long>> TIMES =
       Map.of("a", new CopyOnWriteArrayList<>(), "b", new CopyOnWriteArrayList<>());
@@ -265,5 +272,6 @@ class MovesTest {
     move(0, 1, 2, 3);
     assertThat(run.gauges()).extracting(OperatorGauge::events).containsExactly(2L, 2L);
     assertThat(run.gauges()).extracting(OperatorGauge::tasks).containsExactly(2, 2);
+    assertThat(run.gauge().metrics().counters()).containsEntry("seen", 2L);
   }
 }

@@ -1,6 +1,7 @@
 package dev.reprise.runtime.exchange;
 
 import dev.reprise.connect.source.SourceIntake;
+import dev.reprise.effects.UserMetrics;
 import dev.reprise.engine.task.IdleWatermark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * logs go on as if it had only paused. It is never stored, since a restart begins all tasks afresh.
  *
  * @param barrier the one at which it left
- * @param events how many it has handled in the attempt
  * @param outlets in the order of its routes
  * @param keyed null for a source
  * @param source null for a keyed task
@@ -19,10 +19,13 @@ public record Handover(
     Barrier barrier,
     long watermark,
     long emittedWatermark,
-    long events,
+    Tally tally,
     List<Outlet.Said> outlets,
     @Nullable OfKeyed keyed,
     @Nullable OfSource source) {
+  /** What it has counted in the attempt, for its gauge. */
+  public record Tally(long events, long remakes, UserMetrics.Values own) {}
+
   /** What a keyed task has heard, and whether it stamps its results. */
   public record OfKeyed(Inbox.Heard heard, boolean stamping) {}
 
