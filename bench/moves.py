@@ -28,7 +28,7 @@ for at, text in moves or [(t, 'no move') for t in range(int(began), int(ended) -
     pauses = [max(b - a for a, b in zip(times, times[1:])) for times in near]
     holdups.append(quantile(pauses, .5))
     delays.append(max(end - due for due, end, _ in p.lines if at - 1 < due < at + 3))
-    say('%4.0f s: hold-up %.2f s, worst delay %.2f s. %s' % (at - began, holdups[-1], delays[-1], text[:90]))
+    say('%4.0f s: hold-up %.2f s, worst delay %.2f s. %s' % (at - began, holdups[-1], delays[-1], text.split(': ')[-1]))
 say(checked)
 say('moves=%d restarts=%d busy_cores=%.2f holdup_p50_s=%.2f delay_p50_s=%.2f wait_p99_s=%.1f' % (
     len(moves), len(lab.log(began, 'Attempt .* starts')), cpu, quantile(holdups, .5), quantile(delays, .5), quantile(p.waits(began, ended), .99)))

@@ -25,7 +25,15 @@ So the rule is that **a move looks like a pause**. Whatever a neighbour or a log
 
 ## What it costs
 
-NUMBERS
+`bench/moves.py` moves one task, a node's or half of all, at random, and so mostly to nodes that are not their heirs and have none of their runs. The store had S3's delays. These are single runs on a shared machine, and all output was right.
+
+| Run | Hold-up of the median partition | Worst delay of any event, median over moves |
+|---|---|---|
+| Three nodes on three cores, 60,000 events a second, 0.2 GB of state, no moves | 0.03 s | 0.04 s |
+| The same with moves, at 50,000 a second | 0.09 to 0.24 s | 0.65 s |
+| Four nodes on eight cores, 500,000 a second, 1.5 GB of state in 0.64 GB of memory, 13 moves | 0.06 to 0.34 s, median 0.22 | 1.3 s |
+
+The hold-up includes the wait for cores while new owners open, and in a move of half of all tasks the median partition may itself have moved.
 
 ## Warming the new owner's memory was not built
 
@@ -38,6 +46,7 @@ The first version passed the tests of results and replays as soon as it ran. Run
 
 - A file with two names was read twice. It had been found empty under one, and the task of the other name moved, listed both together, and chose its own. A moved follower now keeps to the names that its fellows have open.
 - A file that came to a source task with no partitions was late if that task was away. We had guessed that such a task need never hold event time.
+- An idle producer that woke just after its barrier told only the consumer's new node. The old one, which was still aligning, took its watermark past those records. We had argued that this was only a delay, but an earlier bug had been the same delay.
 - A bundle of one task replayed its later epochs with the static constants of its first node, and so diverged. Chains already had classes for each node.
 
 A reading found that the runs of a merge that a move cuts short stayed in the store until the attempt ended, which may now be never. A task deletes those as it closes.

@@ -460,8 +460,9 @@ public final class Inbox {
     return senders != null && alignedShuffles == senders.shuffles();
   }
 
-  /** Ask once the barrier is {@link #allAligned}, when nothing of its epoch is left. */
-  Heard heard() {
+  /** Closes it once the barrier at which its task leaves the node is {@link #allAligned}. */
+  Heard leave() {
+    Objects.requireNonNull(senders).leave();
     return new Heard(
         watermarks.learnt(),
         unheard.stream().boxed().toList(),

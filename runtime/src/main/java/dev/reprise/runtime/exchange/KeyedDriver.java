@@ -144,7 +144,7 @@ public final class KeyedDriver {
 
   /** What the task's next node needs, at a barrier that passed no records. */
   public Handover.OfKeyed leave() {
-    return new Handover.OfKeyed(inbox.heard(), stamping);
+    return new Handover.OfKeyed(inbox.leave(), stamping);
   }
 
   /** Stands at the barrier at which the task left another node, after so many others. */

@@ -120,7 +120,7 @@ public final class NodeShuffles implements Peer {
     sending.forEach(it -> it.place(epoch, nodeOfTask::get, room));
     List<CompletableFuture<Void>> barriers = new ArrayList<>();
     for (ReceivingEnd end : receiving) {
-      CompletableFuture<Void> aligned = end.place(epoch, nodeOfTask::get, here);
+      CompletableFuture<Void> aligned = end.place(epoch, nodeOfTask::get);
       if (awaited.contains(end)) {
         barriers.add(aligned);
       }

@@ -27,6 +27,10 @@ public final class Outlet {
   private long saidWatermark = Long.MIN_VALUE;
   private long saidIdleness = Idleness.AWAKE;
   private boolean spoken;
+
+  /** Whether it has been idle ever since its last barrier, and tasks moved at that. */
+  private boolean idleSinceMove;
+
   private volatile boolean unsent;
   private volatile boolean awaitsSending;
   private volatile boolean awaitsGrant;
@@ -135,6 +139,10 @@ public final class Outlet {
       end.endEpoch(epoch);
     }
     end.announce(producer, epoch, said, barrier);
+    if (idleSinceMove && !idle && barrier == null) {
+      end.announceWakingBehindMove(producer, epoch, said);
+    }
+    idleSinceMove = idle && (barrier == null ? idleSinceMove : barrier.moves());
     epoch += barrier == null ? 0 : 1;
   }
 

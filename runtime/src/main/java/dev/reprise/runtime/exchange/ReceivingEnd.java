@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,31 +24,24 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * Whatever follows a producer's barrier is marked with the next epoch, for which inboxes hold it. A
- * consumer that moves is told only of the epochs in which it is here.
+ * consumer that moves here is told nothing of the epoch in which it does.
  */
 final class ReceivingEnd {
   private static final long PERIOD_NANOS_A_PRODUCER = 500_000;
   private static final long LONGEST_PERIOD_NANOS = 250_000_000;
 
   private static final class LocalConsumer {
-    final int index;
     final Inbox inbox;
     final Runnable wake;
     final long firstEpoch;
-    long lastEpoch = Long.MAX_VALUE;
 
     /** The floor that it has yet to take. It gets no other meanwhile, so that none pile up. */
     @Nullable Arrival floor;
 
-    LocalConsumer(int index, long firstEpoch, Inbox inbox, Runnable wake) {
-      this.index = index;
+    LocalConsumer(long firstEpoch, Inbox inbox, Runnable wake) {
       this.firstEpoch = firstEpoch;
       this.inbox = inbox;
       this.wake = wake;
-    }
-
-    boolean isHereIn(long epoch) {
-      return epoch >= firstEpoch && epoch <= lastEpoch;
     }
 
     void add(Arrival arrival) {
@@ -126,7 +118,7 @@ final class ReceivingEnd {
    *
    * @return what completes once they all have been, if the node has consumers in either epoch
    */
-  CompletableFuture<Void> place(long first, IntFunction<Peer> nodeOf, IntPredicate here) {
+  CompletableFuture<Void> place(long first, IntFunction<Peer> nodeOf) {
     origins.change(first, origins(nodeOf));
     try (var _ = lock.hold()) {
       if (consumers.isEmpty()) { // It has not been told of the last epochs.
@@ -135,21 +127,23 @@ final class ReceivingEnd {
         heard.clear();
         open.set(0, new OpenEpoch(epochOf.length));
       }
-      for (LocalConsumer consumer : consumers) {
-        if (!here.test(shuffle.consumers().get(consumer.index).id())) {
-          consumer.lastEpoch = first - 1;
-        }
-      }
       moveAligned = new CompletableFuture<>();
       return moveAligned;
     }
   }
 
   void add(int index, long firstEpoch, Inbox inbox, Runnable wake) {
-    var consumer = new LocalConsumer(index, firstEpoch, inbox, wake);
+    var consumer = new LocalConsumer(firstEpoch, inbox, wake);
     try (var _ = lock.hold()) {
       byIndex[index] = consumer;
       consumers.add(consumer);
+    }
+  }
+
+  void remove(int index) {
+    try (var _ = lock.hold()) {
+      consumers.remove(consumer(index));
+      byIndex[index] = null;
     }
   }
 
@@ -227,7 +221,7 @@ final class ReceivingEnd {
 
   private void giveAll(Arrival arrival) {
     for (LocalConsumer consumer : consumers) {
-      if (consumer.isHereIn(arrival.epoch())) {
+      if (arrival.epoch() >= consumer.firstEpoch) {
         consumer.add(arrival);
       }
     }
@@ -241,12 +235,6 @@ final class ReceivingEnd {
     }
     giveAll(summary(all, barrier));
     epoch++;
-    for (LocalConsumer consumer : List.copyOf(consumers)) {
-      if (consumer.lastEpoch < epoch) {
-        consumers.remove(consumer);
-        byIndex[consumer.index] = null;
-      }
-    }
     floor = Long.MIN_VALUE;
   }
 
@@ -283,7 +271,7 @@ final class ReceivingEnd {
     Arrival arrival = summary(awake, null);
     lastFloor = arrival;
     for (LocalConsumer consumer : consumers) {
-      if (consumer.floor == null && consumer.isHereIn(epoch)) {
+      if (consumer.floor == null && epoch >= consumer.firstEpoch) {
         consumer.floor = arrival;
         consumer.add(arrival);
       }
@@ -294,10 +282,7 @@ final class ReceivingEnd {
   @SuppressWarnings("ReferenceEquality")
   void tookFloor(int index) {
     try (var _ = lock.hold()) {
-      LocalConsumer consumer = byIndex[index];
-      if (consumer == null) {
-        return; // It is leaving, and has been given its last barrier.
-      }
+      LocalConsumer consumer = consumer(index);
       consumer.floor = consumer.floor == lastFloor ? null : lastFloor;
       if (consumer.floor != null) {
         consumer.add(consumer.floor);

@@ -51,6 +51,10 @@ final class Senders {
     }
   }
 
+  void leave() {
+    ends.forEach(it -> it.remove(consumer));
+  }
+
   void tookFloorOf(int channel) {
     endOf(channel).tookFloor(consumer);
   }

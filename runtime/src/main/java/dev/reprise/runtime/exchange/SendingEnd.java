@@ -134,6 +134,18 @@ final class SendingEnd {
     }
   }
 
+  /**
+   * Tells the nodes whose consumers all leave before an epoch that a producer has woken in it. They
+   * may still be in the epoch before, and must not take their watermarks past its records.
+   */
+  void announceWakingBehindMove(int producer, long epoch, long watermark) {
+    for (Peer node : destinations.at(epoch - 1).nodes) {
+      if (!destinations.at(epoch).nodes.contains(node)) {
+        node.announce(shuffle.number(), producer, watermark, null);
+      }
+    }
+  }
+
   /** Must come after a producer's last batch of an epoch, and before its barrier. */
   void endEpoch(long epoch) {
     if (ended.merge(epoch, 1, Integer::sum) == destinations.at(epoch).producers) {

@@ -76,6 +76,34 @@ class MovingShuffleTest {
     assertThat(outlet.paused()).isFalse();
   }
 
+  /** Its next records go to the new node, but must not be made late on the old one meanwhile. */
+  @Test
+  void aProducerThatWakesBehindItsBarrierHoldsTheWatermarkOfAConsumerThatIsLeaving() {
+    Plan plan = plan(1);
+    var nodes = new NodeShuffles[2];
+    nodes[1] =
+        new NodeShuffles(
+            plan, it -> it == 2, _ -> Peer.NOWHERE, 7, Caution.NONE, () -> 0, (_, _) -> {});
+    nodes[0] =
+        new NodeShuffles(plan, it -> it < 2, _ -> nodes[1], 7, Caution.NONE, () -> 0, (_, _) -> {});
+    Inbox leaving = nodes[1].inbox(plan.tasks().getLast(), 0, 0, () -> {});
+    Outlet quiet = nodes[0].outlets(plan.tasks().get(0), 0, () -> {}).getFirst();
+    Outlet busy = nodes[0].outlets(plan.tasks().get(1), 0, () -> {}).getFirst();
+    busy.say(5, 5, Idleness.AWAKE, null);
+    quiet.say(5, 5, Idleness.AWAKE, null);
+    var _ = nodes[0].place(1, it -> it < 2, _ -> Peer.NOWHERE);
+    var _ = nodes[1].place(1, _ -> false, _ -> Peer.NOWHERE);
+    Barrier barrier = new Barrier(0, Set.of()).moving(List.of(0, 0, 2));
+
+    quiet.say(5, 5, Batch.IDLE, barrier);
+    quiet.sayAwake();
+    busy.say(100, 100, Idleness.AWAKE, barrier);
+    while (leaving.poll() != null) {}
+
+    assertThat(leaving.allAligned()).isTrue();
+    assertThat(leaving.watermark()).isEqualTo(5);
+  }
+
   private static Plan plan(int width) {
     var ports = List.of(new Plan.Port(false, "join"));
     return new Plan(
@@ -344,7 +372,7 @@ class MovingShuffleTest {
           if (nodeOf(task, epoch).equals(nodeOf(task, ++epoch))) {
             inbox.beginEpoch();
           } else {
-            handover = inbox.heard();
+            handover = inbox.leave();
           }
         }
         return true;
