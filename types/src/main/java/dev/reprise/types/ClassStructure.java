@@ -120,6 +120,11 @@ final class ClassStructure implements Structure {
     return Handles.getter(fields.get(part));
   }
 
+  MethodHandle setter(int part) throws IllegalAccessException {
+    fields.get(part).setAccessible(true);
+    return Handles.LOOKUP.unreflectSetter(fields.get(part));
+  }
+
   List<Field> fields() {
     return fields;
   }
@@ -127,9 +132,8 @@ final class ClassStructure implements Structure {
   @Override
   public MethodHandle maker(List<MethodHandle> values) throws ReflectiveOperationException {
     List<MethodHandle> setters = new ArrayList<>();
-    for (Field field : fields) {
-      field.setAccessible(true);
-      setters.add(Handles.LOOKUP.unreflectSetter(field));
+    for (int i = 0; i < fields.size(); i++) {
+      setters.add(setter(i));
     }
     MethodHandle filled = Handles.fill(blank(), setters, values);
     Field only = KotlinObjects.isConstant(type) ? KotlinObjects.instanceOf(type) : null;

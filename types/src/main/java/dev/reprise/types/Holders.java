@@ -91,7 +91,7 @@ final class Holders {
   }
 
   /** A hash table has no order to lose, so one that may have been sorted is sorted. */
-  private static boolean mayBeSorted(TypeNode.Holder holder) {
+  static boolean mayBeSorted(TypeNode.Holder holder) {
     TypeNode key = holder.held().getFirst();
     return isSetOrMap(holder)
         && holder.mutable()
@@ -107,7 +107,8 @@ final class Holders {
         holder.storedAs() == Map.class
             ? new OfMap(TreeMap.class, KeyOrder.NATURAL, held.getFirst(), held.getLast(), false)
             : new OfCollection(TreeSet.class, KeyOrder.NATURAL, held.getFirst(), false);
-    return value -> (test.test(value) && !RulesInForce.areOld() ? sorted : otherwise).of(value);
+    return value ->
+        test.test(value) && !RulesInForce.areOld() ? sorted.of(value) : otherwise.of(value);
   }
 
   private static boolean isSorted(Object value) {
@@ -116,7 +117,7 @@ final class Holders {
         || value instanceof MapInKeyOrder;
   }
 
-  private static boolean isSorted(Class<?> type) {
+  static boolean isSorted(Class<?> type) {
     return SortedSet.class.isAssignableFrom(type) || SortedMap.class.isAssignableFrom(type);
   }
 
@@ -130,13 +131,29 @@ final class Holders {
     if (!same && comesBack && mayBeSorted(holder)) {
       copy = sortedIf(Holders::isSorted, holder, held, copy);
     }
+    Transform check = check(holder, comesBack);
+    return check.equals(Transform.NONE) ? copy : check.then(copy);
+  }
+
+  /** Gives back the collection that it takes, unless that can't be stored. */
+  static Transform check(TypeNode.Holder holder, boolean comesBack) {
+    Class<?> declared = holder.type().raw();
     if (isSorted(declared)) {
-      return ((Transform) Holders::refuseComparator).then(copy);
+      return Holders::refuseComparator;
     }
     String field = holder.field();
     return comesBack && field != null && holder.mutable() && !List.class.isAssignableFrom(declared)
-        ? ((Transform) value -> refuseOtherKind(value, holder, field)).then(copy)
-        : copy;
+        ? value -> isUsual(value, holder) ? value : refuseOtherKind(value, holder, field)
+        : Transform.NONE;
+  }
+
+  private static boolean isUsual(Object value, TypeNode.Holder holder) {
+    return value instanceof MapInKeyOrder
+        || value.getClass() == HashMap.class
+        || value.getClass() == LinkedHashMap.class
+        || (holder.storedAs() == Set.class
+            && (value.getClass() == HashSet.class
+                || (value instanceof TreeSet<?> it && it.comparator() instanceof KeyOrder)));
   }
 
   private static Object refuseOtherKind(Object value, TypeNode.Holder holder, String field) {
@@ -189,7 +206,11 @@ final class Holders {
     }
     Transform declared = copy(holder.type().raw(), held, !holder.mutable());
     if (mayBeSorted(holder)) {
-      return sortedIf(value -> decoded || isSorted(value), holder, held, declared);
+      Transform copy = sortedIf(value -> decoded || isSorted(value), holder, held, declared);
+      return decoded && held.stream().allMatch(Transform.NONE::equals)
+          ? value ->
+              value instanceof MapInKeyOrder && !RulesInForce.areOld() ? value : copy.of(value)
+          : copy;
     }
     Transform made = copy(holder.madeAs(), held, false);
     return holder.madeAs() == holder.type().raw()
@@ -205,7 +226,7 @@ final class Holders {
     return sorted;
   }
 
-  private static Transform copy(Class<?> into, List<Transform> held, boolean frozen) {
+  static Transform copy(Class<?> into, List<Transform> held, boolean frozen) {
     if (into == Optional.class) {
       Transform element = held.getFirst();
       return value -> ((Optional<?>) value).map(element::of);
@@ -264,7 +285,7 @@ final class Holders {
     public Object of(Object value) {
       Map<@Nullable Object, @Nullable Object> copy =
           order != null
-              ? new MapInKeyOrder()
+              ? new MapInKeyOrder(((Map<?, ?>) value).size())
               : isSorted(into) ? new TreeMap<>() : new LinkedHashMap<>();
       if (key == Transform.NONE && mapped == Transform.NONE) {
         ((Map<?, ?>) value).forEach(copy::put);

@@ -1,6 +1,7 @@
 package dev.reprise.types;
 
 import dev.reprise.api.JsonName;
+import dev.reprise.types.compiled.KotlinObjects;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,13 @@ public final class NamedType {
   /** The name that an annotation gives it as a case, if one does. */
   public @Nullable String jsonName() {
     return jsonName;
+  }
+
+  /** Whether it is a record or a plain class, and has fields. */
+  boolean hasPlainFields() {
+    return (structure instanceof ClassStructure || structure instanceof RecordStructure)
+        && !fields.isEmpty()
+        && !KotlinObjects.isConstant(type());
   }
 
   /** It gives the schema the name that a record of this class would have. */

@@ -85,8 +85,12 @@ final class RecordStructure implements Structure {
 
   @Override
   public MethodHandle maker(List<MethodHandle> values) throws ReflectiveOperationException {
+    return Handles.spread(constructor(), values);
+  }
+
+  MethodHandle constructor() throws ReflectiveOperationException {
     Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-    return Handles.spread(Handles.of(type.getDeclaredConstructor(types)), values);
+    return Handles.of(type.getDeclaredConstructor(types));
   }
 
   @Override

@@ -10,9 +10,15 @@ import org.jspecify.annotations.Nullable;
 public final class RulesInForce {
   private static final ThreadLocal<@Nullable Boolean> CURRENT = new ThreadLocal<>();
 
+  /** Spares most processes a look-up for each value. A thread needs to see only its own write. */
+  private static boolean anyWereOld;
+
   private RulesInForce() {}
 
   public static void enter(boolean current) {
+    if (!current) {
+      anyWereOld = true;
+    }
     CURRENT.set(current);
   }
 
@@ -25,6 +31,6 @@ public final class RulesInForce {
   }
 
   public static boolean areOld() {
-    return Boolean.FALSE.equals(CURRENT.get());
+    return anyWereOld && Boolean.FALSE.equals(CURRENT.get());
   }
 }

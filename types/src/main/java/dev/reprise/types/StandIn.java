@@ -76,6 +76,8 @@ public final class StandIn {
   private final Transform toOutput;
   private final Transform from;
   private final Transform asCopy;
+  private final Transform straightCopy;
+  private final OwnForm.@Nullable Fields ownForm;
   private final boolean mutable;
 
   private StandIn(TypeGraph graph) throws ReflectiveOperationException {
@@ -85,10 +87,20 @@ public final class StandIn {
         stored instanceof TypeNode.Named named
             ? loader.standIn(named.target())
             : stored.type().raw();
-    to = new TransformMaker(loader, TransformMaker.Way.TO_STORE).of(graph.root).compiled();
+    var storing = new TransformMaker(loader, TransformMaker.Way.TO_STORE);
+    var back = new TransformMaker(loader, TransformMaker.Way.BACK);
+    var backAsCopy = new TransformMaker(loader, TransformMaker.Way.BACK_AS_COPY);
+    to = storing.of(graph.root).compiled();
     toOutput = new TransformMaker(loader, TransformMaker.Way.TO_OUTPUT).of(graph.root).compiled();
-    from = new TransformMaker(loader, TransformMaker.Way.BACK).of(graph.root).compiled();
-    asCopy = new TransformMaker(loader, TransformMaker.Way.BACK_AS_COPY).of(graph.root).compiled();
+    from = back.of(graph.root).compiled();
+    asCopy = backAsCopy.of(graph.root).compiled();
+    boolean quick = graph.allowsShortcuts();
+    straightCopy =
+        quick ? new StraightCopies(storing, backAsCopy).of(graph.root).compiled() : Transform.NONE;
+    ownForm =
+        quick && new OwnForms(storing, back).of(graph.root) instanceof OwnForm.Fields it
+            ? it
+            : null;
     mutable = graph.isMutable();
   }
 
@@ -142,6 +154,11 @@ public final class StandIn {
         : List.of();
   }
 
+  /** Whether this is a stand-in, none of whose maps reaches the pipeline's code as it is. */
+  public static boolean hidesMaps(Class<?> standIn) {
+    return standIn.getClassLoader() instanceof StandInLoader loader && loader.hidesMaps();
+  }
+
   /** Whether code could change a value that a codec gave it. */
   public static boolean isMutable(Class<?> type) {
     StandIn standIn = of(type);
@@ -159,6 +176,18 @@ public final class StandIn {
   }
 
   private Object copy(Object value) {
+    if (!straightCopy.equals(Transform.NONE)) {
+      try {
+        return straightCopy.of(value);
+      } catch (RuntimeException _) {
+        // The stand-in says what is wrong, if anything is.
+      }
+    }
+    return copyByStandIn(value);
+  }
+
+  /** What a {@link #copier} gives, by way of the stand-in. */
+  public Object copyByStandIn(Object value) {
     try {
       return asCopy.of(to(value));
     } catch (Holders.WouldChange _) {
@@ -168,6 +197,11 @@ public final class StandIn {
 
   public Class<?> type() {
     return type;
+  }
+
+  /** Null if its values can be read and written only by way of the stand-in. */
+  public OwnForm.@Nullable Fields ownForm() {
+    return ownForm;
   }
 
   public Object to(@Nullable Object value) {

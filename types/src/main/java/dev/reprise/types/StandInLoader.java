@@ -112,6 +112,14 @@ final class StandInLoader extends ClassLoader {
     return named.replaced ? loadClass(named.standInName()) : named.type();
   }
 
+  boolean hidesMaps() {
+    return all.stream()
+        .flatMap(it -> it.fields.stream())
+        .noneMatch(field ->
+            field.has(node ->
+                node instanceof TypeNode.Holder it && it.storedAs() == Map.class && !it.mutable()));
+  }
+
   /** Only a type that is read from input is asked. */
   synchronized List<StandIn.Initial> initials() {
     if (initials == null) {

@@ -74,7 +74,7 @@ final class TransformMaker {
     return storing && original instanceof ClassStructure ? new Exactly(named.type(), whole) : whole;
   }
 
-  private record Exactly(Class<?> type, Transform transform) implements Transform {
+  record Exactly(Class<?> type, Transform transform) implements Transform {
     @Override
     public Object of(Object value) {
       if (value.getClass() != type) {

@@ -14,6 +14,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,6 +41,8 @@ public final class TypeGraph {
   private final boolean recordsChange;
   private boolean widensKotlins;
   boolean hasOwnConverter;
+  private final Set<NamedType> unfinished = new HashSet<>();
+  private boolean recursive;
   private final List<String> kotlinsPlaces = new ArrayList<>();
   final TypeNode root;
 
@@ -139,6 +142,7 @@ public final class TypeGraph {
   private NamedType named(TypeUse use, String where) {
     NamedType known = found.get(use);
     if (known != null) {
+      recursive |= unfinished.contains(known);
       return known;
     }
     Class<?> raw = use.raw();
@@ -148,6 +152,7 @@ public final class TypeGraph {
     var named = new NamedType(use, structure(use, where));
     found.put(use, named);
     all.add(named);
+    unfinished.add(named);
     named.replaced =
         !use.arguments().isEmpty()
             || !((raw.isRecord() && !recordsChange) || raw.isEnum() || raw.isInterface());
@@ -167,6 +172,7 @@ public final class TypeGraph {
     } else if (!raw.isEnum()) {
       addCases(named, use, where);
     }
+    unfinished.remove(named);
     return named;
   }
 
@@ -327,6 +333,14 @@ public final class TypeGraph {
             .anyMatch(it ->
                 (it.structure != null && it.structure.isMutable())
                     || it.fields.stream().anyMatch(TypeNode::isMutable));
+  }
+
+  /**
+   * Whether a quick way to write or copy a value may give up, and leave it to the stand-in. No
+   * converter must run twice, and the stand-in alone counts how deep a value is.
+   */
+  boolean allowsShortcuts() {
+    return !hasOwnConverter && !recursive;
   }
 
   boolean hasAvroFixed() {

@@ -2,6 +2,7 @@ package dev.reprise.data.batch;
 
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.types.OwnForm;
 import dev.reprise.types.StandIn;
 
 /** Puts values in {@link Rows}, and takes them out. Row codecs are thread-safe. */
@@ -10,8 +11,14 @@ public interface RowCodec<T> {
   static <T> RowCodec<T> of(Class<T> type, Class<?> keyType) {
     StandIn standIn = StandIn.of(type);
     if (standIn != null) {
-      return new StandInRows<>(
-          standIn, of(standIn.type(), StandIn.of(keyType) == null ? keyType : Void.class));
+      Class<?> key = StandIn.of(keyType) == null ? keyType : Void.class;
+      RowCodec<T> converting = new StandInRows<>(standIn, of(standIn.type(), key));
+      OwnForm form = standIn.ownForm();
+      if (form == null) {
+        return converting;
+      }
+      RowCodec<?> own = SplitRows.of(type, standIn.type(), key, form);
+      return own == null ? whole(Codecs.of(type)) : new StraightRows<>(own, converting);
     }
     if (NumberRows.TYPES.contains(type)) {
       return new NumberRows<>(type, Codecs.of(type), "A " + type.getSimpleName());

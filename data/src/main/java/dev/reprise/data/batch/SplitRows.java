@@ -10,6 +10,7 @@ import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Schemas;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.types.OwnForm;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
@@ -63,11 +64,12 @@ final class SplitRows {
   private final Map<Field, Coder> coders = new HashMap<>();
   private final List<Column> columns = new ArrayList<>(List.of(Column.FIXED, Column.PIECE));
 
-  private SplitRows(Class<?> type, Class<?> keyType, boolean withFlags) {
-    this.maker = new ClassMaker(MethodHandles.lookup(), type);
+  private SplitRows(
+      Class<?> type, Class<?> keyType, boolean withFlags, OwnForm form, Codec<?> codec) {
+    this.maker = new ClassMaker(MethodHandles.lookup(), type, form);
     this.type = type;
     this.keyType = keyType;
-    this.codec = Codecs.of(type);
+    this.codec = codec;
     this.shape = Shape.of(codec.schema());
     for (RecordComponent component : type.getRecordComponents()) {
       Shape held = shape.member(fields.size()).shape();
@@ -96,21 +98,25 @@ final class SplitRows {
   /** Null for what is no record, or a record that would gain nothing or have too many columns. */
   @SuppressWarnings("unchecked")
   static <T> @Nullable RowCodec<T> of(Class<T> type, Class<?> keyType) {
-    if (!type.isRecord()) {
-      return null;
-    }
+    return type.isRecord() ? (RowCodec<T>) of(type, type, keyType, OwnForm.SAME) : null;
+  }
+
+  /**
+   * As {@link #of(Class, Class)}, for values of a form that the record {@code type} stands in for.
+   */
+  static @Nullable RowCodec<?> of(Class<?> own, Class<?> type, Class<?> keyType, OwnForm form) {
     boolean keyed =
         List.of(type.getRecordComponents()).stream().anyMatch(it -> it.getType() == keyType);
-    return (RowCodec<T>)
-        CODECS
-            .get(type)
-            .computeIfAbsent(
-                keyed ? keyType : Void.class,
-                key ->
-                    new SplitRows(type, key, true)
-                        .generate()
-                        .or(() -> new SplitRows(type, key, false).generate()))
-            .orElse(null);
+    Codec<?> codec = Codecs.of(own);
+    return CODECS
+        .get(own)
+        .computeIfAbsent(
+            keyed ? keyType : Void.class,
+            key ->
+                new SplitRows(type, key, true, form, codec)
+                    .generate()
+                    .or(() -> new SplitRows(type, key, false, form, codec).generate()))
+        .orElse(null);
   }
 
   private boolean isKeyLike(RecordComponent component, Shape held) {
@@ -137,8 +143,7 @@ final class SplitRows {
   }
 
   private void write(CodeBuilder code) {
-    call(code.aload(RECORD).loadConstant("A " + type.getSimpleName()), Coder.class, "present");
-    code.pop();
+    maker.requireRecord(code, RECORD);
     for (Field field : fields) {
       if (field.cell == null) {
         writePiece(code, field);
@@ -195,7 +200,11 @@ final class SplitRows {
     return coders.computeIfAbsent(
         field,
         it ->
-            Coders.generated(it.component.getGenericType(), it.shape, Schemas.where(it.component)));
+            Coders.generated(
+                it.component.getGenericType(),
+                it.shape,
+                Schemas.where(it.component),
+                maker.formOf(it.component)));
   }
 
   private void read(CodeBuilder code) {

@@ -11,9 +11,11 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import static java.lang.invoke.MethodType.methodType;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.reprise.types.OwnForm;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DynamicConstantDesc;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a hidden class that is specialised to one record type. The class lives in the engine's
@@ -52,11 +55,20 @@ public final class ClassMaker {
 
   private final Lookup lookup;
   private final Class<?> record;
+  private final OwnForm.@Nullable Fields own;
   private final ClassDesc self;
   private final List<Consumer<ClassBuilder>> methods = new ArrayList<>();
   private final List<Constant> constants = new ArrayList<>();
 
   public ClassMaker(Lookup lookup, Class<?> record) {
+    this(lookup, record, OwnForm.SAME);
+  }
+
+  /**
+   * Its code takes and makes values of this form, in place of the record that stands in for them.
+   */
+  public ClassMaker(Lookup lookup, Class<?> record, OwnForm form) {
+    this.own = form instanceof OwnForm.Fields it ? it : null;
     this.lookup = lookup;
     this.record = record;
     self = ClassDesc.of(lookup.lookupClass().getName() + "$" + record.getSimpleName());
@@ -106,6 +118,30 @@ public final class ClassMaker {
     constants.add(new Constant(value, describe(type)));
   }
 
+  /** The form in which a component is got, and must be given to {@link #construct}. */
+  public OwnForm formOf(RecordComponent component) {
+    return own == null ? OwnForm.SAME : own.forms().get(indexOf(component));
+  }
+
+  private int indexOf(RecordComponent component) {
+    return Arrays.stream(record.getRecordComponents())
+        .map(RecordComponent::getName)
+        .toList()
+        .indexOf(component.getName());
+  }
+
+  /** Refuses a null in place of the record, and leaves an object of a subclass to the stand-in. */
+  public void requireRecord(CodeBuilder code, int recordSlot) {
+    call(
+        code.aload(recordSlot).loadConstant("A " + record.getSimpleName()), Coder.class, "present");
+    if (own == null) {
+      code.pop();
+    } else {
+      push(code, own.type(), Class.class);
+      call(code, OwnParts.class, "requireExactly");
+    }
+  }
+
   /** Pushes a direct component of the record in a local, refusing null. */
   public void getDirect(CodeBuilder code, RecordComponent component, int recordSlot) {
     get(code, component, component.getType(), recordSlot);
@@ -124,8 +160,9 @@ public final class ClassMaker {
     Method accessor = component.getAccessor();
     accessor.setAccessible(true);
     try {
-      MethodHandle getter = lookup.unreflect(accessor).asType(methodType(as, Object.class));
-      invoke(code, getter, () -> code.aload(recordSlot));
+      MethodHandle getter =
+          own == null ? lookup.unreflect(accessor) : own.getters().get(indexOf(component));
+      invoke(code, getter.asType(methodType(as, Object.class)), () -> code.aload(recordSlot));
     } catch (IllegalAccessException e) {
       throw new LinkageError(e.getMessage(), e);
     }
@@ -140,16 +177,39 @@ public final class ClassMaker {
       declared[i] = components[i].getType();
       carriers[i] = carrier(components[i], shape.member(i).shape());
     }
+    if (own != null && !own.setters().isEmpty()) {
+      fill(code, own, carriers, argument);
+      return;
+    }
     try {
       var constructor = record.getDeclaredConstructor(declared);
       constructor.setAccessible(true);
       invoke(
           code,
-          lookup.unreflectConstructor(constructor).asType(methodType(Object.class, carriers)),
+          (own == null ? lookup.unreflectConstructor(constructor) : own.create())
+              .asType(methodType(Object.class, carriers)),
           () -> IntStream.range(0, components.length).forEach(argument));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(e.getMessage(), e);
     }
+  }
+
+  private void fill(
+      CodeBuilder code, OwnForm.Fields own, Class<?>[] carriers, IntConsumer argument) {
+    int made = code.allocateLocal(TypeKind.REFERENCE);
+    invoke(code, own.create().asType(methodType(Object.class)), () -> {});
+    code.astore(made);
+    for (int i = 0; i < carriers.length; i++) {
+      int field = i;
+      invoke(
+          code,
+          own.setters().get(i).asType(methodType(void.class, Object.class, carriers[i])),
+          () -> {
+            code.aload(made);
+            argument.accept(field);
+          });
+    }
+    code.aload(made);
   }
 
   /** Calls a handle that the JIT treats as a constant, with what {@code arguments} pushes. */

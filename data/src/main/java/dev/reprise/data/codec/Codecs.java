@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.types.OwnForm;
+import dev.reprise.types.RulesInForce;
 import dev.reprise.types.StandIn;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -18,7 +20,11 @@ public final class Codecs {
         protected Codec<?> computeValue(Class<?> type) {
           StandIn standIn = StandIn.of(type);
           if (standIn != null) {
-            return new Converting(standIn, standIn::to, of(standIn.type()));
+            Codec<Object> converting = byStandIn(standIn);
+            OwnForm.Fields form = standIn.ownForm();
+            return form == null
+                ? converting
+                : new Straight(RecordCodec.ofOwn(standIn.type(), form), converting);
           }
           Schema schema = Schemas.derive(type);
           if (type == String.class) {
@@ -28,7 +34,7 @@ public final class Codecs {
             return new Longs(schema);
           }
           return type.isRecord()
-              ? RecordCodec.generate(type, schema)
+              ? RecordCodec.generate(type, schema, OwnForm.SAME)
               : new Plain(
                   schema, Coders.generated(type, Shape.of(schema), "A " + type.getSimpleName()));
         }
@@ -49,9 +55,16 @@ public final class Codecs {
   /** As {@link #of}, for values that are not read back; see {@link StandIn#toOutput}. */
   @SuppressWarnings("unchecked")
   public static <T> Codec<T> forOutput(Class<T> type) {
-    return CODECS.get(type) instanceof Converting it
-        ? (Codec<T>) new Converting(it.standIn, it.standIn::toOutput, it.codec)
-        : of(type);
+    Codec<T> codec = of(type);
+    StandIn standIn = StandIn.of(type);
+    return standIn == null
+        ? codec
+        : (Codec<T>) new Converting(standIn, standIn::toOutput, of(standIn.type()));
+  }
+
+  /** Converts each value, and so copes with any. */
+  static Codec<Object> byStandIn(StandIn standIn) {
+    return new Converting(standIn, standIn::to, of(standIn.type()));
   }
 
   /** The types' schemas, with names that don't clash when they are parts of one schema. */
@@ -143,6 +156,33 @@ public final class Codecs {
     @Override
     public Object read(ByteReader in) {
       return requireNonNull(coder.read(in, 0));
+    }
+  }
+
+  /** Reads and writes a value in its {@link OwnForm}, if it can. */
+  private record Straight(Coder own, Codec<Object> converting) implements Codec<Object> {
+    @Override
+    public Schema schema() {
+      return converting.schema();
+    }
+
+    @Override
+    public void write(Object value, ByteWriter out) {
+      int start = out.size();
+      try {
+        if (!RulesInForce.areOld()) {
+          own.write(value, out, 1);
+          return;
+        }
+      } catch (RuntimeException _) {
+        out.size(start);
+      }
+      converting.write(value, out);
+    }
+
+    @Override
+    public Object read(ByteReader in) {
+      return RulesInForce.areOld() ? converting.read(in) : requireNonNull(own.read(in, 1));
     }
   }
 

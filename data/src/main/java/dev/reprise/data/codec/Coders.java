@@ -4,6 +4,7 @@ import static dev.reprise.data.codec.Coder.present;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.types.OwnForm;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -67,8 +68,16 @@ public final class Coders {
 
   /** As {@link #of}, for a value that is on a hot path by itself, and so is worth a class. */
   public static Coder generated(Type type, Shape shape, String where) {
+    return generated(type, shape, where, OwnForm.SAME);
+  }
+
+  /**
+   * As {@link #generated(Type, Shape, String)}, for the values of a form that the type stands in
+   * for.
+   */
+  public static Coder generated(Type type, Shape shape, String where, OwnForm form) {
     int parts = ValueGenerator.parts(shape);
-    if (parts == 1 || parts > ValueGenerator.MAX_PARTS) {
+    if (form instanceof OwnForm.Same && (parts == 1 || parts > ValueGenerator.MAX_PARTS)) {
       return of(type, shape, where);
     }
     var maker = new ClassMaker(MethodHandles.lookup(), Coder.class);
@@ -78,7 +87,7 @@ public final class Coders {
         code -> {
           var out = new WriterGenerator(maker, code, Scalars.class, WriterGenerator.OBJECT_BYTES);
           code.aload(WriterGenerator.RECORD);
-          new ValueGenerator(maker, code, () -> code.iload(3), type, shape, where).write(out);
+          new ValueGenerator(maker, code, () -> code.iload(3), type, shape, where, form).write(out);
           out.finish();
         });
     maker.implement(
@@ -86,7 +95,7 @@ public final class Coders {
         "read",
         code -> {
           var in = new ReaderGenerator(code);
-          new ValueGenerator(maker, code, () -> code.iload(2), type, shape, where).read(in);
+          new ValueGenerator(maker, code, () -> code.iload(2), type, shape, where, form).read(in);
           in.pause();
           code.areturn();
         });

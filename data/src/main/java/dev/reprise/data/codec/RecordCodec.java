@@ -1,28 +1,50 @@
 package dev.reprise.data.codec;
 
+import dev.reprise.types.OwnForm;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates a record's codec, which is also its {@link Coder}: each component in turn, as {@link
  * ValueGenerator} has it.
  */
 final class RecordCodec {
+  private static final ClassValue<AtomicReference<@Nullable Coder>> OWN =
+      new ClassValue<>() {
+        @Override
+        protected AtomicReference<@Nullable Coder> computeValue(Class<?> standIn) {
+          return new AtomicReference<>();
+        }
+      };
+
   private final ClassMaker maker;
   private final Class<?> type;
   private final Shape shape;
 
-  private RecordCodec(Class<?> type, Shape shape) {
-    this.maker = new ClassMaker(MethodHandles.lookup(), type);
+  private RecordCodec(Class<?> type, Shape shape, OwnForm form) {
+    this.maker = new ClassMaker(MethodHandles.lookup(), type, form);
     this.type = type;
     this.shape = shape;
   }
 
-  static Codec<?> generate(Class<?> type, Schema schema) {
-    var codec = new RecordCodec(type, Shape.of(schema));
+  /** The coder of the values that a record stands in for, which always have this form. */
+  static Coder ofOwn(Class<?> standIn, OwnForm.Fields form) {
+    AtomicReference<@Nullable Coder> known = OWN.get(standIn);
+    Coder coder = known.get();
+    if (coder == null) {
+      coder = (Coder) generate(standIn, Codecs.of(standIn).schema(), form);
+      known.set(coder);
+    }
+    return coder;
+  }
+
+  static Codec<?> generate(Class<?> type, Schema schema, OwnForm form) {
+    var codec = new RecordCodec(type, Shape.of(schema), form);
     ClassMaker maker = codec.maker;
     maker.implement(Codec.class, "write", code -> codec.write(code, () -> code.loadConstant(1)));
     maker.implement(Codec.class, "read", code -> codec.read(code, () -> code.loadConstant(1)));
@@ -99,6 +121,7 @@ final class RecordCodec {
         depth,
         component.getGenericType(),
         shape.member(index).shape(),
-        Schemas.where(component));
+        Schemas.where(component),
+        maker.formOf(component));
   }
 }

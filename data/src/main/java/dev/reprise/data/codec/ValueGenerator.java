@@ -3,6 +3,7 @@ package dev.reprise.data.codec;
 import static dev.reprise.data.codec.ClassMaker.call;
 import static dev.reprise.data.codec.ClassMaker.describe;
 
+import dev.reprise.types.OwnForm;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
@@ -12,9 +13,15 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -24,10 +31,16 @@ import java.util.stream.IntStream;
  *
  * @param depth pushes how many records are around the value
  * @param where names the value in an error
+ * @param form that of the pipeline's own value, if {@code type} only stands in for it
  */
 record ValueGenerator(
-    ClassMaker maker, CodeBuilder code, Runnable depth, Type type, Shape shape, String where) {
-
+    ClassMaker maker,
+    CodeBuilder code,
+    Runnable depth,
+    Type type,
+    Shape shape,
+    String where,
+    OwnForm form) {
   /** A method spells out no more values than this, so that it stays far below the JVM's limit. */
   static final int MAX_PARTS = 64;
 
@@ -42,6 +55,10 @@ record ValueGenerator(
 
   /** Pushes the value, as an Object. */
   void read(ReaderGenerator in) {
+    if (isOwnCollection()) {
+      readOwn(in);
+      return;
+    }
     switch (shape.kind()) {
       case STRING -> in.take(String.class);
       case BOOLEAN, INT, LONG, FLOAT, DOUBLE -> {
@@ -120,16 +137,78 @@ record ValueGenerator(
   }
 
   private void readList(ReaderGenerator in) {
+    readItems(
+        in,
+        () -> call(code, DecodedList.class, "expecting"),
+        list -> {
+          element().read(in);
+          call(code.aload(list), DecodedList.class, "append");
+        });
+  }
+
+  private void readOwn(ReaderGenerator in) {
+    if (form instanceof OwnForm.Entries map) {
+      readItems(
+          in,
+          () -> {
+            maker.push(code, map.create(), IntFunction.class);
+            call(code, OwnParts.class, "newMap");
+          },
+          made -> {
+            code.aload(made);
+            key().readPart(in);
+            element().readPart(in);
+            call(code, Map.class, "put");
+            code.pop();
+          });
+      apply(map.finish());
+    } else {
+      readItems(
+          in,
+          () -> call(code, OwnParts.class, "newList"),
+          made -> {
+            element().readPart(in);
+            call(code.aload(made), OwnParts.class, "append");
+          });
+      apply(((OwnForm.Items) form).finish());
+    }
+  }
+
+  private void readPart(ReaderGenerator in) {
+    if (isTooLong()) {
+      readByCoder(in);
+    } else {
+      read(in);
+    }
+  }
+
+  private boolean isTooLong() {
+    return form instanceof OwnForm.Same && parts(shape) > MAX_PARTS;
+  }
+
+  /** Replaces the Object that is on the stack. */
+  private void apply(UnaryOperator<Object> function) {
+    maker.push(code, function, Function.class);
+    call(code.swap(), Function.class, "apply");
+  }
+
+  /**
+   * Pushes a collection.
+   *
+   * @param create turns the count that is on the stack into an empty one
+   * @param add reads an item into the one that is in a local
+   */
+  private void readItems(ReaderGenerator in, Runnable create, IntConsumer add) {
     int list = code.allocateLocal(TypeKind.REFERENCE);
     int left = code.allocateLocal(TypeKind.INT);
     Label more = code.newLabel();
     Label done = code.newLabel();
     in.throughReader(
         () -> call(code.aload(ReaderGenerator.IN), CollectionWriter.class, "readCount"));
-    call(code.dup().istore(left), DecodedList.class, "expecting");
+    code.dup().istore(left);
+    create.run();
     code.astore(list).labelBinding(more).iload(left).ifle(done);
-    element().read(in);
-    call(code.aload(list), DecodedList.class, "append");
+    add.accept(list);
     in.throughReader(
         () -> call(code.iload(left).aload(ReaderGenerator.IN), CollectionWriter.class, "next"));
     code.istore(left).goto_(more).labelBinding(done).aload(list);
@@ -144,6 +223,10 @@ record ValueGenerator(
   }
 
   private void writePresent(WriterGenerator out) {
+    if (isOwnCollection()) {
+      writeOwn(out);
+      return;
+    }
     switch (shape.kind()) {
       case STRING -> {
         code.checkcast(describe(String.class));
@@ -165,7 +248,7 @@ record ValueGenerator(
         if (type instanceof Class<?>) {
           writeByCoder(out);
         } else {
-          writeList(out, keep());
+          writeItems(out, keep(), () -> element().write(out));
         }
       }
       default -> writeByCoder(out);
@@ -226,19 +309,64 @@ record ValueGenerator(
     code.labelBinding(done);
   }
 
-  private void writeList(WriterGenerator out, int list) {
+  private void writeOwn(WriterGenerator out) {
+    if (form instanceof OwnForm.Entries map) {
+      apply(map.open());
+      writeItems(
+          out,
+          keep(),
+          () -> {
+            int entry = keep();
+            call(code.aload(entry), Map.Entry.class, "getKey");
+            key().writeKey(out);
+            out.throughWriter(() -> {}); // Makes room for the value.
+            call(code.aload(entry), Map.Entry.class, "getValue");
+            element().writePart(out);
+          });
+    } else {
+      apply(((OwnForm.Items) form).open());
+      writeItems(
+          out,
+          keep(),
+          shape.kind() == Kind.SET
+              ? () -> element().writeKey(out)
+              : () -> element().writePart(out));
+    }
+  }
+
+  private void writePart(WriterGenerator out) {
+    if (isTooLong()) {
+      writeByCoder(out);
+    } else {
+      write(out);
+    }
+  }
+
+  private void writeKey(WriterGenerator out) {
+    if (shape.kind() != Kind.STRING) {
+      write(out);
+      return;
+    }
+    call(code.loadConstant(where), Coder.class, "present");
+    code.checkcast(describe(String.class));
+    out.putOrElse(
+        "putString", () -> call(code.aload(WriterGenerator.OUT), OwnParts.class, "writeKey"));
+  }
+
+  /** Writes the collection that is in a local. {@code item} finds each element on the stack. */
+  private void writeItems(WriterGenerator out, int list, Runnable item) {
     Label more = code.newLabel();
     Label done = code.newLabel();
-    call(code.aload(list), List.class, "isEmpty");
-    call(code.ifne(done).aload(list), List.class, "size");
+    call(code.aload(list), Collection.class, "isEmpty");
+    call(code.ifne(done).aload(list), Collection.class, "size");
     out.put("putInt");
-    call(code.aload(list), List.class, "iterator");
+    call(code.aload(list), Collection.class, "iterator");
     int items = keep();
     code.labelBinding(more);
     out.throughWriter(() -> {}); // Makes room for an element, or for all that follows the list.
     call(code.aload(items), Iterator.class, "hasNext");
     call(code.ifeq(done).aload(items), Iterator.class, "next");
-    element().write(out);
+    item.run();
     code.goto_(more).labelBinding(done);
     putIndex(out, 0);
   }
@@ -260,7 +388,20 @@ record ValueGenerator(
   }
 
   private void pushCoder() {
-    maker.push(code, hasOwnCodec() ? Codecs.of(raw()) : Coders.of(type, shape, where), Coder.class);
+    Object coder;
+    if (hasOwnCodec()) {
+      coder = form instanceof OwnForm.Fields it ? RecordCodec.ofOwn(raw(), it) : Codecs.of(raw());
+    } else if (form instanceof OwnForm.Same) {
+      coder = Coders.of(type, shape, where);
+    } else {
+      coder = Coders.generated(type, shape, where, form);
+    }
+    maker.push(code, coder, Coder.class);
+  }
+
+  private boolean isOwnCollection() {
+    return shape.kind() != Kind.NULLABLE
+        && (form instanceof OwnForm.Items || form instanceof OwnForm.Entries);
   }
 
   private boolean isOptional() {
@@ -282,19 +423,27 @@ record ValueGenerator(
   private List<ValueGenerator> cases() {
     List<Class<?>> types = Schemas.cases(raw());
     return IntStream.range(0, types.size())
-        .mapToObj(i -> inner(types.get(i), shape.member(i).shape(), where))
+        .mapToObj(i -> inner(types.get(i), shape.member(i).shape(), where, OwnForm.SAME))
         .toList();
   }
 
   private ValueGenerator held() {
-    return inner(isOptional() ? Coders.argument(type, 0) : type, shape.element(), where);
+    return inner(isOptional() ? Coders.argument(type, 0) : type, shape.element(), where, form);
   }
 
   private ValueGenerator element() {
-    return inner(Coders.argument(type, 0), shape.element(), "An element of " + where);
+    if (form instanceof OwnForm.Entries map) {
+      return inner(Coders.argument(type, 1), shape.element(), "A value of " + where, map.value());
+    }
+    OwnForm held = form instanceof OwnForm.Items it ? it.element() : OwnForm.SAME;
+    return inner(Coders.argument(type, 0), shape.element(), "An element of " + where, held);
   }
 
-  private ValueGenerator inner(Type itsType, Shape itsShape, String itsName) {
-    return new ValueGenerator(maker, code, depth, itsType, itsShape, itsName);
+  private ValueGenerator key() {
+    return inner(Coders.argument(type, 0), shape.key(), "A key of " + where, OwnForm.SAME);
+  }
+
+  private ValueGenerator inner(Type itsType, Shape itsShape, String itsName, OwnForm itsForm) {
+    return new ValueGenerator(maker, code, depth, itsType, itsShape, itsName, itsForm);
   }
 }

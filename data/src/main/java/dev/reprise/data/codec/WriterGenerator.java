@@ -50,8 +50,7 @@ public final class WriterGenerator {
   public WriterGenerator(
       ClassMaker maker, CodeBuilder code, Class<?> type, Class<?> format, int textBytes) {
     this(maker, code, format, textBytes + roomFor(type));
-    call(code.aload(RECORD).loadConstant("A " + type.getSimpleName()), Coder.class, "present");
-    code.pop();
+    maker.requireRecord(code, RECORD);
   }
 
   /** Starts a method that puts at most {@code room} bytes between two uses of the ByteWriter. */

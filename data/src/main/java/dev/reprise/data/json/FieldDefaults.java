@@ -3,6 +3,7 @@ package dev.reprise.data.json;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Unusual;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Coder;
 import dev.reprise.data.codec.Coders;
@@ -29,7 +30,19 @@ public final class FieldDefaults {
   /** By a record's full name, and a field's index. */
   private final Map<List<Object>, Default> all = new HashMap<>();
 
+  private boolean known = true;
+
   private FieldDefaults() {}
+
+  /**
+   * Says which fields have defaults, but throws {@link Unusual} in place of working one out, which
+   * may run a constructor.
+   */
+  public static FieldDefaults unknown(Class<?> type) {
+    FieldDefaults defaults = of(type, JsonRule.ALL);
+    defaults.known = false;
+    return defaults;
+  }
 
   /** Takes a pipeline's type, or the class that stands in for one. */
   public static FieldDefaults of(Class<?> type, int rules) {
@@ -92,6 +105,9 @@ public final class FieldDefaults {
     /** Encodes such a field, or throws a {@link BadLine} that has this name. */
     public void write(int field, String name, ByteWriter out) {
       Default found = find(record, field);
+      if (found != null && !known) {
+        throw Unusual.VALUE;
+      }
       try {
         if (found != null) {
           instance =

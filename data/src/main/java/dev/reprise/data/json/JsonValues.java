@@ -20,8 +20,9 @@ public final class JsonValues {
   public static final class OfType {
     private final ViaAvro reader;
 
-    public OfType(Type type, Shape shape) {
-      reader = new ViaAvro(shape, Coders.of(type, shape, "A value"), 1);
+    public OfType(Type type, Shape shape, FieldDefaults defaults) {
+      reader =
+          new ViaAvro(shape, Coders.of(type, shape, "A value"), JsonToAvro.of(shape, defaults), 1);
     }
   }
 

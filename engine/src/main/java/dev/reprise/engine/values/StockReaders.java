@@ -218,7 +218,10 @@ final class StockReaders {
     } else {
       forEachIn(holder, notes, notes::element);
     }
-    Object keys = holder instanceof Map<?, ?> map ? map.keySet() : holder;
+    Object keys =
+        holder instanceof Map<?, ?> map
+            ? map instanceof MapInKeyOrder ? map.entrySet() : map.keySet() // Its keys need a tree.
+            : holder;
     if (keys instanceof Collection<?> all) {
       notes.number(all.size());
       boolean hashed = holder.getClass() == HashMap.class || holder.getClass() == HashSet.class;

@@ -2,6 +2,7 @@ package dev.reprise.formats.skeleton;
 
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.types.compiled.CompiledClasses;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
@@ -30,7 +31,7 @@ public final class Constructors {
 
   /** Takes a type that needs no stand-in. */
   public static boolean areRepeatable(Class<?> type, Shape shape) {
-    return areRepeatable(new TargetType(type, shape));
+    return areRepeatable(new TargetType(type, shape, FieldDefaults.NONE));
   }
 
   /** A recursive type is not, since the general parser counts how deep its values are. */

@@ -221,12 +221,23 @@ final class FormCode {
     } else if (!makes(Kind.RECORD)) {
       code.aload(gathered);
       if (makes(Kind.MAP)) {
-        call(code, MakingSteps.class, "ofMap");
+        call(code.aload(CURSOR), MakingSteps.class, "ofMap");
       }
     } else {
       long required = form.caseName().isEmpty() ? 0 : 1L << Form.CASE_BIT;
+      long defaulted = 0;
       for (int i = 0; i < values.length; i++) {
-        required |= fields.get(i).isNullable() ? 0 : 1L << i;
+        if (made.defaults().mayHave(made.shape(), i)) {
+          defaulted |= 1L << i;
+        } else if (!fields.get(i).isNullable()) {
+          required |= 1L << i;
+        }
+      }
+      if (defaulted != 0) {
+        call(
+            code.aload(CURSOR).lload(gathered).loadConstant(defaulted),
+            MakingSteps.class,
+            "noteDefaults");
       }
       code.aload(CURSOR).aload(LINE).iload(START).lload(gathered).loadConstant(required);
       var names = new MemberNames(made.shape());

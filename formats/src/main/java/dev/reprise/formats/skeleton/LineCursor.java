@@ -40,6 +40,14 @@ final class LineCursor {
 
   final JsonValues general = new JsonValues();
 
+  /** Whether the line lacks a field that has a default. Only the general parser knows those. */
+  boolean needsDefault;
+
+  /**
+   * Whether each map that is made will be turned into a plain class's own, and is seen by no code.
+   */
+  boolean mapsAreHidden;
+
   /** Where the line starts. */
   int start;
 

@@ -4,20 +4,20 @@ import static dev.reprise.data.bytes.Unchecked.getLong;
 
 import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.Digits;
+import dev.reprise.data.bytes.Unusual;
 import dev.reprise.data.codec.DecodedList;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.JsonValues;
 import dev.reprise.data.json.MemberNames;
 import dev.reprise.data.json.WrapperCheck;
+import dev.reprise.types.MapInKeyOrder;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +102,16 @@ final class MakingSteps {
   }
 
   static @Nullable Object ofAny(LineCursor cursor, byte[] line, int at, JsonValues.OfType type) {
-    return cursor.general.read(line, at, type);
+    try {
+      return cursor.general.read(line, at, type);
+    } catch (Unusual _) {
+      cursor.needsDefault = true;
+      return null;
+    }
+  }
+
+  static void noteDefaults(LineCursor cursor, long seen, long defaulted) {
+    cursor.needsDefault |= (defaulted & ~seen) != 0;
   }
 
   static Object optional(@Nullable Object value) {
@@ -113,13 +122,13 @@ final class MakingSteps {
     return DecodedList.expecting(4);
   }
 
-  static Map<String, @Nullable Object> newMap() {
-    return new TreeMap<>();
+  static MapInKeyOrder newMap() {
+    return new MapInKeyOrder();
   }
 
   /** The key is copied, as the general parser gives no two records the same string. */
   @SuppressWarnings("StringCopyConstructor")
-  static void put(@Nullable Object value, Map<String, @Nullable Object> map, String key) {
+  static void put(@Nullable Object value, MapInKeyOrder map, String key) {
     int size = map.size();
     map.put(new String(key), value);
     if (map.size() == size) {
@@ -128,8 +137,8 @@ final class MakingSteps {
   }
 
   /** Its keys are in the order of their code points, since none has a surrogate. */
-  static Object ofMap(Map<String, @Nullable Object> sorted) {
-    return Collections.unmodifiableMap(new LinkedHashMap<>(sorted));
+  static Object ofMap(MapInKeyOrder sorted, LineCursor cursor) {
+    return cursor.mapsAreHidden ? sorted : Collections.unmodifiableMap(new LinkedHashMap<>(sorted));
   }
 
   static long once(long seen, long field) {

@@ -2,7 +2,7 @@ package dev.reprise.formats.skeleton;
 
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Shape;
-import dev.reprise.types.StandIn;
+import dev.reprise.data.json.FieldDefaults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -105,9 +105,9 @@ public final class SkeletonLearner {
   /** Lines read the same without a skeleton, so none that can't be learned may stop a pipeline. */
   private @Nullable Skeleton learn(List<byte[]> lesson, boolean packs) {
     try {
-      var target = new TargetType(type, Shape.of(Codecs.of(type).schema()));
-      // Only the general parser knows defaults, which may run a constructor.
-      boolean makes = Constructors.areRepeatable(target) && StandIn.initialsOf(type).isEmpty();
+      var target =
+          new TargetType(type, Shape.of(Codecs.of(type).schema()), FieldDefaults.unknown(type));
+      boolean makes = Constructors.areRepeatable(target);
       Skeleton next = Skeleton.learn(lesson, makes ? target : null);
       if (next != null) {
         next.compiled(packs);

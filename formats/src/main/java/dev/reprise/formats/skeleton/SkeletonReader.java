@@ -4,6 +4,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.SourceLines;
+import dev.reprise.types.StandIn;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
     this.packer = packer;
     this.cursor = packer.cursor;
     cursor.general.readAsIn(learner.type);
+    cursor.mapsAreHidden = StandIn.hidesMaps(learner.type);
   }
 
   /** Precedes the lines of each read, and follows {@link LinePacker#begin}. */
@@ -85,7 +87,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
       lastStart = in.position();
     }
     Object made = parse(in);
-    if (made == null || !makesRecords) {
+    if (made == null || !makesRecords || cursor.needsDefault) {
       return general.read(in);
     }
     in.position(cursor.end);
@@ -105,6 +107,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
       packer.beginLine(start);
     }
     cursor.start = start;
+    cursor.needsDefault = false;
     Object made;
     try {
       made = start < padded ? fast.parse(cursor, array, start) : parseCopy(fast, start, in.limit());

@@ -137,7 +137,9 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
   private void pushPlace(TargetType target) {
     from.push(code.aload(CURSOR).aload(LINE));
     form.maker.push(
-        code, new JsonValues.OfType(target.type(), target.shape()), JsonValues.OfType.class);
+        code,
+        new JsonValues.OfType(target.type(), target.shape(), target.defaults()),
+        JsonValues.OfType.class);
   }
 
   private void wrap(TargetType target) {

@@ -25,11 +25,13 @@ import dev.reprise.fixtures.Strays;
 import dev.reprise.formats.decoding.Decoders;
 import dev.reprise.formats.decoding.RecordLines;
 import dev.reprise.formats.decoding.SourceDecoder;
+import dev.reprise.types.StandIn;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -96,6 +98,33 @@ class SkeletonTest {
       Set<String> set,
       Map<String, Item> map) {}
 
+  /** A plain class with defaults, also where only the general parser reads it. */
+  @SuppressWarnings("NullAway.Init")
+  static class Basket {
+    String owner;
+    int tries = 3;
+    Map<String, Long> marks = new HashMap<>();
+    List<Wish> wishes = new ArrayList<>();
+    Map<Long, Wish> byNumber;
+
+    @Override
+    public String toString() {
+      return Arrays.asList(
+              owner, tries, marks, marks == null ? null : marks.getClass(), wishes, byNumber)
+          .toString();
+    }
+  }
+
+  static class Wish {
+    String colour = "red";
+    long cents;
+
+    @Override
+    public String toString() {
+      return colour + cents;
+    }
+  }
+
   /** A task's side and a log reader's, beside the general parser. */
   private static final class Rig<T> {
     final SkeletonLearner learner;
@@ -108,7 +137,7 @@ class SkeletonTest {
     long packedBytes;
 
     Rig(Format<? super T> format, Class<T> type, boolean packs) {
-      learner = new SkeletonLearner(type);
+      learner = new SkeletonLearner(StandIn.typeFor(type));
       decoder = new SourceDecoder<>(format, type, Rule.CURRENT, _ -> learner, AS_BYTES);
       general = new RecordLines<>(AS_BYTES.withJson(format, type, JsonLines::reader));
       decoder.packer().turn(packs);
@@ -237,6 +266,28 @@ class SkeletonTest {
         rig.restart();
       }
     }
+  }
+
+  @Test
+  void aPlainClassIsMadeByItsSkeletonAndStillGetsItsDefaults() {
+    for (int seed = 0; seed < 6; seed++) {
+      compare(Basket.class, seed);
+    }
+    var rig = new Rig<>(Format.json(), Basket.class, true);
+    IntFunction<String> line =
+        i ->
+            "{\"owner\":\"o%d\"%s%s,\"wishes\":[{%s\"cents\":%d}],\"by_number\":{\"%d\":{%s\"cents\":1}}}"
+                .formatted(
+                    i,
+                    i % 2 == 0 ? ",\"tries\":1" : "",
+                    i % 3 == 0 ? "" : ",\"marks\":{\"b\":1,\"a\":2}",
+                    i % 5 == 0 ? "" : "\"colour\":\"blue\",",
+                    i,
+                    i,
+                    i % 7 == 0 ? "" : "\"colour\":null,");
+    rig.pack(3000, line);
+    assertThat(rig.learner.skeleton()).isNotNull().matches(Skeleton::makesRecords);
+    assertThat(rig.pack(1000, line)).isLessThan(50);
   }
 
   @Test
