@@ -41,6 +41,7 @@ The leader's state between two barriers turned out to be small: the seats, the a
 - A pending epoch could not become a gap while its attempt ran, since the attempt would have failed first. That stopped being true once a node could leave with logs. It would have waited for an hour.
 - Heirs that were chosen before a move and written after it would have put the old owners back. The entry is now dropped unless its owners are the history's.
 - After a handover, the controller appointed the lightest node. The fault harness then showed a pipeline of one task that depended on two nodes. The old leader now names its successor as it resigns.
+- A leader that was handing over waited for its output to be published, while a sink that takes batches waited for more epochs. Barriers stood still for the whole interval.
 - The meter of work compared two reports task by task, by position. It now ignores a node whose tasks are changing.
 
 ## Testing

@@ -279,6 +279,11 @@ final class Attempt {
     }
   }
 
+  /** Whether this leader may yet end more of its epochs. */
+  boolean sendsBarriers() {
+    return phase != Phase.OVER && !handingOver;
+  }
+
   /** What the next leader needs, or null unless this one is handing over. */
   @Nullable Baton baton() {
     return handingOver && phase == Phase.RUNNING ? roll.baton(baton, openedAtWall) : null;

@@ -274,7 +274,7 @@ public final class Leader {
     if (now.state() != History.State.ABSENT) {
       guard.step(now);
     }
-    publisher.step(now, tasksRun());
+    publisher.step(now, attempt != null && attempt.sendsBarriers());
     if (now.state() != History.State.ABSENT) {
       age.observe(now, publisher, backlog.status(now));
     }

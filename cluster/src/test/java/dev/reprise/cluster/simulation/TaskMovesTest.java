@@ -326,6 +326,20 @@ class TaskMovesTest {
   }
 
   @Test
+  void aHandoverDoesNotWaitForASinksNextBatch() {
+    var rig = new Rig(1, 3);
+    var submit = World.submission("p", 2, Rig.ENDLESS, 1_000, List.of(), Retention.DEFAULT);
+    rig.status(World.withSideOutput(submit, ModelTable.URL));
+    rig.timeUntil(() -> rig.world.tableCommits == 2);
+    long asked = rig.time.now();
+
+    rig.world.call(new Request.Drain(rig.leader("p").member.address(), false));
+
+    assertThat(rig.time.now() - asked).isLessThan(ModelTable.INTERVAL.toMillis() / 3);
+    assertThat(rig.world.ledger("p").history().attempt()).isOne();
+  }
+
+  @Test
   void movesOfEveryShapeCostNoRestartAndNoGap() {
     for (long seed = 1; seed <= 20; seed++) {
       var stage = new Stage(seed, 2 * INPUT_MILLIS);
