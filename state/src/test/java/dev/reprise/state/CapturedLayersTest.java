@@ -156,7 +156,7 @@ class CapturedLayersTest {
                 StateRig.spec(
                     StateRig.uploadsTo(store), 0, KEY_GROUPS - 1, List.of(), null, FOR_EVER))) {
       for (int epoch = 1; epoch <= 20; epoch++) {
-        for (int i = 0; i < 3_000; i++) {
+        for (int i = 500 + random.nextInt(9_000); i > 0; i--) {
           String key = "k" + random.nextInt(1 + random.nextInt(60_000));
           boolean removes = random.nextInt(5) == 0;
           long wake = removes ? KeyedState.NO_WAKE : random.nextInt(1_000_000);
