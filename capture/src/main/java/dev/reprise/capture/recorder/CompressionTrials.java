@@ -9,9 +9,6 @@ import java.util.Map;
  * the packer's thread uses it.
  */
 public final class CompressionTrials {
-  /** Such a block is a quiet epoch's whole log. It takes microseconds, and much of it is header. */
-  static final int ALWAYS_TRIED_BYTES = 8 << 10;
-
   private static final double LEAST_SAVING = 1.0 / 3;
   private static final int BYTES_SKIPPED_FOR_EACH_TRIED = 64;
 

@@ -269,16 +269,13 @@ public final class Recording {
 
   private Sealed compressIfWorthIt(Sealed block, Load tasks) {
     double backlog = recorder.chunks.share(recorder.backlog.get());
-    boolean small = block.rawLength <= CompressionTrials.ALWAYS_TRIED_BYTES;
     if (block.kind != LogIndex.Kind.PLAIN
         || !RecordingPolicy.mayCompress(tasks.busy(), backlog)
-        || !(small || tasks.trials().worthTrying(block.log.operator, block.rawLength))) {
+        || !tasks.trials().worthTrying(block.log.operator, block.rawLength)) {
       return block;
     }
     boolean smaller = recorder.compressor.compress(block.chunk);
-    if (!small) {
-      tasks.trials().tried(block.log.operator, block.rawLength, block.chunk.remaining());
-    }
+    tasks.trials().tried(block.log.operator, block.rawLength, block.chunk.remaining());
     Background.giveWay();
     return smaller ? block.compressed() : block;
   }
