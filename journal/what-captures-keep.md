@@ -60,5 +60,15 @@ Whole lists for a few tasks in each commit would smooth the large one out, but n
 
 ## The bill
 
+`bench/bill.py` has 500 events a second over 50,000 keys, with `--freshness 500ms`. Both builds ran at once, and made 154 epochs a minute.
+
+| MB a minute | State | Logs | Output | Manifest | All |
+|---|---|---|---|---|---|
+| 0.6.0 | 20.6 | 4.2 | 2.8 | 2.0 | 29.5 |
+| Now | 3.4 | 4.2 | 2.8 | 1.6 | 12.0 |
+
+That is 41%, and the aim was a third. All layers were merged whenever six came to under 256 KiB, so a small state was rewritten every fifth epoch. That limit is now 16 KiB. Commits also leave out kept runs sooner.
+Logs take about 1.6 kB for each task in each epoch, however little it did. Always compressing small logs saved nothing, and was taken out.
+
 Each share of an epoch costs Kafka's sink two intents, and a three-node pipeline had six shares. A small epoch is now one share, so by count it makes 12 objects in place of 22: nine packs and logs, a change and two intents.
 That count was not measured against a broker. With a freshness under 2 s it has a share for each node, and makes 16. Going lower means putting a node's logs and output in one object, which would make commits wait for logs.
