@@ -28,11 +28,26 @@ final class CompactionPolicy {
   /** Layers that come to less are merged whatever their sizes. Captures keep each such merge. */
   private static final long SMALL_BYTES = 16 * 1024;
 
+  /** State that is not in memory is merged whole once it is this many times what is live. */
+  private static final double MOST_TIMES_LIVE = 1.4;
+
+  /** Such state is sampled whenever flushes have added one part in this many. */
+  private static final int SAMPLE_AFTER_SHARE = 10;
+
+  /** Removals are small, so it is also sampled this long after any flush. */
+  private static final long SAMPLE_AFTER_MILLIS = 10_000;
+
+  private static final long LEAST_SAMPLED_BYTES = 8 << 20;
+
   private final long largeBytes;
   private final BooleanSupplier filtersFit;
 
   /** What a full merge was last found to leave, without being done. */
   private long liveBytes;
+
+  private boolean spilled;
+  private long flushedSinceSample;
+  private long sampledAtMillis;
 
   /**
    * A layer of {@code largeBytes} or more is not rewritten lightly, while the filters fit in
@@ -43,15 +58,53 @@ final class CompactionPolicy {
     this.largeBytes = largeBytes;
   }
 
-  /** Whether it pays to find out first what a full merge of these layers would leave. */
-  boolean wantsSample(List<Layer> layers) {
-    return filtersFit.getAsBoolean()
-        && layers.stream().mapToLong(Layer::bytes).sum() >= TIER_RATIO * largeBytes;
+  /**
+   * Notes that a full merge is proposed, and says whether to find out first what it would leave.
+   */
+  boolean beginsWithSample(List<Layer> layers, long nowMillis) {
+    flushedSinceSample = 0;
+    sampledAtMillis = nowMillis;
+    return isKeptTight(layers)
+        || (filtersFit.getAsBoolean() && sum(layers) >= TIER_RATIO * largeBytes);
   }
 
-  /** Notes about how much of the state is live, or with 0 that the oldest layer tells. */
-  void setLiveBytes(long bytes) {
-    liveBytes = bytes;
+  private static long sum(List<Layer> layers) {
+    return layers.stream().mapToLong(Layer::bytes).sum();
+  }
+
+  /** Says whether the state is too large for memory, so that its dead versions may fill a disk. */
+  void setSpilled(boolean now) {
+    spilled = now;
+  }
+
+  private boolean isKeptTight(List<Layer> layers) {
+    return spilled && sum(layers) >= LEAST_SAMPLED_BYTES;
+  }
+
+  void flushed(long bytes) {
+    flushedSinceSample += bytes;
+  }
+
+  /**
+   * Takes what a sample says is live, or 0 if none was wanted, and decides on a merge of all the
+   * layers that {@link #choose} has proposed.
+   */
+  boolean confirmsFullMerge(List<Layer> layers, long live, long nowMillis) {
+    liveBytes = live;
+    boolean confirmed =
+        live == 0
+            || (isKeptTight(layers) && sum(layers) > MOST_TIMES_LIVE * live)
+            || chooseMerge(layers, layers.size(), nowMillis) == layers.size();
+    liveBytes = confirmed ? 0 : live;
+    return confirmed;
+  }
+
+  private boolean isSampleDue(List<Layer> layers, long nowMillis) {
+    return layers.size() > 1
+        && flushedSinceSample > 0
+        && isKeptTight(layers)
+        && (flushedSinceSample >= sum(layers) / SAMPLE_AFTER_SHARE
+            || nowMillis - sampledAtMillis >= SAMPLE_AFTER_MILLIS);
   }
 
   /**
@@ -61,6 +114,12 @@ final class CompactionPolicy {
    * @param free how many of the newest are not being compacted already
    */
   int choose(List<Layer> layers, int free, long nowMillis) {
+    return free == layers.size() && isSampleDue(layers, nowMillis)
+        ? free
+        : chooseMerge(layers, free, nowMillis);
+  }
+
+  private int chooseMerge(List<Layer> layers, int free, long nowMillis) {
     boolean lazy = filtersFit.getAsBoolean();
     if (free > 0
         && free == layers.size()
@@ -91,9 +150,8 @@ final class CompactionPolicy {
 
   /** Whether the newer layers outweigh what was last live so far that most may be dead. */
   private static boolean isWasteful(List<Layer> layers, long liveBytes) {
-    long sum = layers.stream().mapToLong(Layer::bytes).sum();
     return layers.size() >= FEWEST_IN_TIER
-        && sum >= TIER_RATIO * Math.max(layers.getLast().bytes(), liveBytes);
+        && sum(layers) >= TIER_RATIO * Math.max(layers.getLast().bytes(), liveBytes);
   }
 
   /** A pack, or an object that a rescale split, holds keys which another task may have deleted. */

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.host.Threads;
+import dev.reprise.state.run.Outline;
 import dev.reprise.state.run.RunSource;
 import dev.reprise.store.NearbyPieces;
 import dev.reprise.store.Store;
@@ -55,16 +56,27 @@ import org.slf4j.LoggerFactory;
  * unique} is cached only while it is used, since another history may have its namesake.
  *
  * <p>Runs may also be kept for tasks that are not here yet. Those give way to runs that are in use.
+ *
+ * <p>A run that is in use and has no place here may have an {@link Outline}, which is far smaller.
  */
 final class DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
   private static final ExecutorService CLOSER =
       Executors.newSingleThreadExecutor(Threads.shared("state-delete"));
   private static final String SUFFIX = ".run";
+  private static final String OUTLINE_SUFFIX = ".outline";
   private static final int DOWNLOAD_STEP_BYTES = 4 << 20;
 
   /** A read from the store costs about as much as downloading this many bytes. */
   private static final int READ_COST_BYTES = 64 * 1024;
+
+  /** A run is taken to be so many times larger than its outline, until that is made. */
+  private static final int OUTLINE_SHARE = 16;
+
+  /**
+   * An outline is seldom evicted, so it is made after this share of the misses that fetch a run.
+   */
+  private static final int OUTLINE_SOONER = 4;
 
   /** Ranking sorts every run under the lock, so a ranking is used for this long. */
   private static final long RANKING_NANOS = 250_000_000;
@@ -97,6 +109,8 @@ final class DiskCache {
   private record Download(Handle handle, long writtenMillis) {}
 
   private record Ranked(CachedRun run, double heat) {}
+
+  private record CachedOutline(CachedRun file, Outline reader) {}
 
   private enum Presence {
     ABSENT,
@@ -147,11 +161,15 @@ final class DiskCache {
 
   private synchronized void adopt(Path folder) {
     try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
-      for (Path file : files.filter(path -> path.toString().endsWith(SUFFIX)).toList()) {
-        var run = new CachedRun(file.getFileName().toString(), Files.size(file));
-        run.presence = Presence.PRESENT;
-        runs.put(run.file, run);
-        bytes += run.length;
+      for (Path file : files.toList()) {
+        if (file.toString().endsWith(OUTLINE_SUFFIX)) {
+          Files.delete(file);
+        } else if (file.toString().endsWith(SUFFIX)) {
+          var run = new CachedRun(file.getFileName().toString(), Files.size(file));
+          run.presence = Presence.PRESENT;
+          runs.put(run.file, run);
+          bytes += run.length;
+        }
       }
     } catch (IOException e) {
       LOG.warn("The state cache in {} is unusable, so reads go to the store: {}", folder, e + "");
@@ -160,11 +178,11 @@ final class DiskCache {
   }
 
   /** Takes a reference to an object's place in the cache. */
-  Handle open(StoredObject object) {
-    return open(object, Claim.TASK);
+  Handle open(StoredObject object, int keyGroups) {
+    return open(object, keyGroups, Claim.TASK);
   }
 
-  synchronized Handle open(StoredObject object, Claim claim) {
+  synchronized Handle open(StoredObject object, int keyGroups, Claim claim) {
     String scope = RunNames.isUnique(object.name()) ? store.url() : thisProcess;
     String identity = scope + "\n" + object;
     byte[] hash = Hashing.murmur3_128().hashBytesTo128Bits(identity.getBytes(UTF_8)).toByteArray();
@@ -177,7 +195,7 @@ final class DiskCache {
     run = runs.computeIfAbsent(file, _ -> new CachedRun(file, object.length()));
     run.obsolete = false;
     count(run, claim, 1);
-    return new Handle(object, run, claim);
+    return new Handle(object, keyGroups, run, claim);
   }
 
   private void count(CachedRun run, Claim claim, int change) {
@@ -191,6 +209,19 @@ final class DiskCache {
     usedBytes += run.users > 0 ? run.length : 0;
     if (run.rank() != before && !run.obsolete) {
       changeRank(run);
+    }
+    if (run.users == 0) {
+      dropOutline(run);
+    }
+  }
+
+  private synchronized void dropOutline(CachedRun run) {
+    CachedOutline outline = run.outline;
+    if (outline != null) {
+      run.outline = null;
+      outline.file.users = 0;
+      outline.file.obsolete = true;
+      evict(outline.file);
     }
   }
 
@@ -297,6 +328,11 @@ final class DiskCache {
 
   synchronized long usedBytes() {
     return usedBytes;
+  }
+
+  /** The size of the runs that are in use, as a share of the limit; 0 with no disk. */
+  synchronized double usedShare() {
+    return limit == 0 ? 0 : (double) usedBytes / limit;
   }
 
   private synchronized Handle nextDownload() {
@@ -425,6 +461,8 @@ final class DiskCache {
     final long sinceNanos = System.nanoTime();
     volatile Presence presence = Presence.ABSENT;
     volatile @Nullable FileChannel channel;
+    volatile @Nullable CachedOutline outline;
+    volatile boolean outlining;
     int users;
     int moves;
     int heirs;
@@ -436,9 +474,17 @@ final class DiskCache {
     long reads;
     long misses;
 
+    /** The heat that it starts with. */
+    double credit = 1;
+
     CachedRun(String file, long length) {
       this.file = file;
       this.length = length;
+    }
+
+    @Nullable Outline presentOutline() {
+      CachedOutline known = outline;
+      return known != null && known.file.presence == Presence.PRESENT ? known.reader : null;
     }
 
     boolean isClaimed() {
@@ -454,55 +500,32 @@ final class DiskCache {
 
     /** The share of it read each second. A new run has some credit, which runs out. */
     double heat(long nowNanos) {
-      return (1 + reads * 2048.0 / (length + 1)) / (1 + (nowNanos - sinceNanos) / 1e9);
+      return (credit + reads * 2048.0 / (length + 1)) / (1 + (nowNanos - sinceNanos) / 1e9);
     }
   }
 
-  /** One user's way to an object: the cached file if it is there and sound, or else the store. */
-  final class Handle implements RunSource {
-    private final StoredObject object;
+  /** Reads a file here, and evicts it if it is damaged. */
+  private final class CachedFile implements RunSource {
     private final CachedRun run;
-    private final RunSource remote;
-    private final Claim claim;
 
-    private Handle(StoredObject object, CachedRun run, Claim claim) {
-      this.claim = claim;
-      this.object = object;
+    CachedFile(CachedRun run) {
       this.run = run;
-      remote = RunSource.of(store, object);
     }
 
     @Override
     public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
         throws IOException {
       run.reads++;
-      if (run.presence == Presence.PRESENT) {
-        try {
-          readFile(offset, ByteBuffer.wrap(into, 0, length));
-          return parser.apply(into);
-        } catch (ClosedChannelException e) {
-          LOG.debug("{} was evicted, or a reader was interrupted", run.file, e);
-        } catch (IOException | Malformed e) {
-          LOG.warn("Dropping the damaged cached copy of {}: {}", object.name(), e.toString());
-          evict(run);
-        }
-      } else if (claim == Claim.TASK && run.misses++ == 0) {
-        downloadIfMostFits(0);
-      } else if (run.misses > 1 + run.length / READ_COST_BYTES) {
-        run.misses = 1;
-        download(run.heat(System.nanoTime()) / 2);
+      try {
+        readFile(offset, ByteBuffer.wrap(into, 0, length));
+        return parser.apply(into);
+      } catch (ClosedChannelException e) {
+        throw e; // It was evicted, or a reader was interrupted.
+      } catch (IOException | Malformed e) {
+        LOG.warn("Dropping the damaged cached copy of {}: {}", run.file, e.toString());
+        evict(run);
+        throw new IOException(e);
       }
-      return storeReads.read(remote, offset, into, length, parser);
-    }
-
-    @Override
-    public boolean isDistant() {
-      return run.presence != Presence.PRESENT && storeReads.areDistant();
-    }
-
-    @Override
-    public Future<byte[]> readAhead(long offset, int length) {
-      return storeReads.start(() -> read(offset, length, bytes -> bytes));
     }
 
     private void readFile(long offset, ByteBuffer into) throws IOException {
@@ -515,6 +538,111 @@ final class DiskCache {
           throw new EOFException("it is cut short");
         }
       }
+    }
+  }
+
+  /** One user's way to an object: the cached file if it is there and sound, or else the store. */
+  final class Handle implements RunSource {
+    private final StoredObject object;
+    private final int keyGroups;
+    private final CachedRun run;
+    private final RunSource local;
+    private final RunSource remote;
+    private final Claim claim;
+
+    private Handle(StoredObject object, int keyGroups, CachedRun run, Claim claim) {
+      this.keyGroups = keyGroups;
+      this.claim = claim;
+      this.object = object;
+      this.run = run;
+      local = new CachedFile(run);
+      remote = RunSource.of(store, object);
+    }
+
+    @Override
+    public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
+        throws IOException {
+      if (run.presence == Presence.PRESENT) {
+        try {
+          return local.read(offset, into, length, parser);
+        } catch (IOException e) {
+          LOG.debug("{} is read from the store", run.file, e);
+        }
+      } else {
+        missed();
+      }
+      return storeReads.read(remote, offset, into, length, parser);
+    }
+
+    private void missed() {
+      run.reads++;
+      long misses = ++run.misses;
+      long price = run.length / READ_COST_BYTES;
+      if (claim == Claim.TASK && misses == 1) {
+        downloadIfMostFits(0);
+      } else if (misses > 2 + price) {
+        run.misses = 1;
+        download(run.heat(System.nanoTime()) / 2);
+      }
+      if (claim == Claim.TASK && misses == 3 + price / OUTLINE_SOONER && storeReads.areDistant()) {
+        outlineLater();
+      }
+    }
+
+    @Override
+    public boolean isDistant() {
+      return run.presence != Presence.PRESENT && storeReads.areDistant();
+    }
+
+    @Override
+    public Future<byte[]> readAhead(long offset, int length) {
+      return storeReads.start(() -> read(offset, length, bytes -> bytes));
+    }
+
+    @Override
+    public @Nullable Outline outline() {
+      return run.presence == Presence.PRESENT ? null : run.presentOutline();
+    }
+
+    private void outlineLater() {
+      synchronized (DiskCache.this) {
+        double heat = run.heat(System.nanoTime()) * OUTLINE_SHARE;
+        if (!closed
+            && !run.outlining
+            && run.presence == Presence.ABSENT
+            && run.presentOutline() == null
+            && makeRoom(run.length / OUTLINE_SHARE + 1, heat)) {
+          run.outlining = true;
+          downloads.execute(() -> makeOutline(heat));
+        }
+      }
+    }
+
+    private void makeOutline(double heat) {
+      try {
+        if (isInUse()) {
+          keep(Outline.draft(remote, run.length, keyGroups), heat);
+        }
+      } catch (IOException e) {
+        LOG.debug("Could not outline {}", run.file, e);
+      } finally {
+        run.outlining = false;
+      }
+    }
+
+    private void keep(Outline.Draft draft, double heat) {
+      var file = new CachedRun(UUID.randomUUID() + OUTLINE_SUFFIX, draft.content().length);
+      file.users = 1;
+      file.credit = Math.max(1, heat);
+      synchronized (DiskCache.this) {
+        dropOutline(run);
+        if (run.users == 0 || !reserve(file, file.credit)) {
+          return;
+        }
+        runs.put(file.file, file);
+        run.outline = new CachedOutline(file, draft.readFrom().apply(new CachedFile(file)));
+      }
+      fill(file, channel -> writeAll(channel, ByteBuffer.wrap(draft.content())));
     }
 
     /**
@@ -590,11 +718,13 @@ final class DiskCache {
     }
 
     /**
-     * Caches an object that was just made. Only a {@code hot} one evicts runs that are in use. The
+     * Caches an object that was just made, in place of colder runs. Every lookup asks every layer,
+     * so it is taken to be as hot as its {@code shareOfLayer}, and with 1 is always cached. The
      * content is in use until the result completes.
      */
-    CompletableFuture<?> put(ByteBuffer[] content, boolean hot) {
-      return !writes.isBehind() && reserve(run, hot ? Double.MAX_VALUE : 0)
+    CompletableFuture<?> put(ByteBuffer[] content, double shareOfLayer) {
+      run.credit = shareOfLayer;
+      return !writes.isBehind() && reserve(run, shareOfLayer < 1 ? shareOfLayer : Double.MAX_VALUE)
           ? writes.run(() -> fill(run, file -> writeAll(file, content)))
           : CompletableFuture.completedFuture(run);
     }

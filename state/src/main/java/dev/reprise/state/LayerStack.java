@@ -115,6 +115,7 @@ final class LayerStack {
   synchronized void setLookedUp(boolean now) {
     boolean begins = now && !lookedUp;
     lookedUp = now;
+    policy.setSpilled(now);
     if (begins) {
       preloadLater(view.layers.runs());
     }
@@ -187,6 +188,7 @@ final class LayerStack {
 
   private synchronized void push(Layer layer) {
     CompactionPace pace = engine.pace;
+    policy.flushed(layer.bytes());
     if (pace != null) {
       pace.flushed(layer.bytes());
     }
@@ -270,6 +272,7 @@ final class LayerStack {
   private final class Compaction implements Runnable {
     private final Layers inputs;
     private final boolean full;
+    private final boolean sampled;
     private final LayerWriter.Order order;
 
     /** What stands in the stack for the inputs now. */
@@ -283,6 +286,7 @@ final class LayerStack {
       this.full = full;
       this.order = order;
       held = inputs.list();
+      sampled = full && policy.beginsWithSample(held, order.asOfMillis());
     }
 
     @Override
@@ -315,15 +319,10 @@ final class LayerStack {
       }
       long live;
       try (var _ = engine.sorting.reserve(copyBytes)) {
-        live = policy.wantsSample(held) ? inputs.liveBytes(spec.range()) : 0;
+        live = sampled ? inputs.liveBytes(spec.range()) : 0;
       }
       synchronized (LayerStack.this) {
-        policy.setLiveBytes(live);
-        if (live > 0 && policy.choose(held, held.size(), order.asOfMillis()) < held.size()) {
-          return false;
-        }
-        policy.setLiveBytes(0);
-        return true;
+        return policy.confirmsFullMerge(held, live, order.asOfMillis());
       }
     }
 

@@ -125,8 +125,10 @@ final class LayerWriter {
               writer.firstWake(),
               order.asOfMillis);
       nextHash = lastHash + 1;
-      DiskCache.Handle handle = engine.disk.open(object);
-      cached = handle.put(buffer.content(), order.priority == Priority.CHECKPOINT);
+      DiskCache.Handle handle = engine.disk.open(object, spec.keyGroups());
+      double shareOfLayer = Math.min(1, (double) object.length() / order.bytes);
+      cached =
+          handle.put(buffer.content(), order.priority == Priority.CHECKPOINT ? 1 : shareOfLayer);
       runs.add(open.add(run, handle, false));
     } finally {
       CompletableFuture<?> copy = cached;

@@ -1,5 +1,6 @@
 package dev.reprise.state;
 
+import dev.reprise.state.run.Outline;
 import dev.reprise.state.run.RunIndexes;
 import dev.reprise.state.run.RunReader;
 import dev.reprise.state.run.RunSource;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +57,7 @@ final class OpenRuns {
   /** Opens the runs of the starting snapshot, and starts caching them if that is worth while. */
   List<RunReader> restore(List<Run> runs, Map<StoredObject, RunIndexes> known) {
     List<DiskCache.Handle> opened =
-        runs.stream().map(run -> engine.disk.open(run.object())).toList();
+        runs.stream().map(run -> engine.disk.open(run.object(), keyGroups)).toList();
     var readers = new ArrayList<RunReader>();
     for (DiskCache.Handle handle : opened) {
       Run run = runs.get(readers.size());
@@ -180,6 +182,11 @@ final class OpenRuns {
     @Override
     public boolean isDistant() {
       return source.isDistant();
+    }
+
+    @Override
+    public @Nullable Outline outline() {
+      return source.outline();
     }
 
     @Override

@@ -130,7 +130,7 @@ final class RunKeeper implements WarmRuns {
     for (Kept kept; (kept = next()) != null; ) {
       DiskCache.Handle handle = kept.handle;
       if (handle == null) {
-        claimed(kept, engine.disk.open(kept.run.object(), claim));
+        claimed(kept, engine.disk.open(kept.run.object(), kept.keyGroups, claim));
         continue;
       }
       if (isWanted(kept)) {

@@ -128,6 +128,11 @@ public final class StateEngine implements AutoCloseable {
     return store;
   }
 
+  /** The size of the tasks' runs, as a share of the disk cache. Past 1, some are not on it. */
+  public double diskUsed() {
+    return disk.usedShare();
+  }
+
   /** The memory that state holds now. */
   public long memoryBytes() {
     return memory.used();

@@ -19,7 +19,7 @@ class CompactionPolicyTest {
   private boolean filtersFit = true;
   private final CompactionPolicy policy = new CompactionPolicy(LARGE, () -> filtersFit);
 
-  private int merged(int layers, long bytesEach) {
+  private static List<Layer> layers(int count, long bytesEach) {
     var object = new StoredObject("run", bytesEach, 0);
     var run =
         new RunReader(
@@ -27,24 +27,44 @@ class CompactionPolicyTest {
             1,
             RunSource.of(new MemoryStore(), object),
             new IndexCache(0, _ -> {}));
-    return policy.choose(
-        Stream.generate(() -> new Layer(List.of(run))).limit(layers).toList(), layers, 0);
+    return Stream.generate(() -> new Layer(List.of(run))).limit(count).toList();
+  }
+
+  /** How many are merged in the end, if a sample would find so much live. */
+  private int merged(int count, long bytesEach, long live, long nowMillis) {
+    List<Layer> layers = layers(count, bytesEach);
+    int chosen = policy.choose(layers, count, nowMillis);
+    if (chosen < count) {
+      return chosen;
+    }
+    long sampled = policy.beginsWithSample(layers, nowMillis) ? live : 0;
+    return policy.confirmsFullMerge(layers, sampled, nowMillis)
+        ? count
+        : policy.choose(layers, count, nowMillis);
   }
 
   @Test
   void largeLayersWithNoGarbageAreMergedOnlyInTens() {
-    policy.setLiveBytes(6 * LARGE);
-    assertThat(merged(6, LARGE / 2)).isEqualTo(6);
-    assertThat(merged(9, LARGE)).isZero();
-    assertThat(merged(10, LARGE)).isEqualTo(10);
+    assertThat(merged(6, LARGE / 2, 3 * LARGE, 0)).isEqualTo(6);
+    assertThat(merged(9, LARGE, 9 * LARGE, 0)).isZero();
+    assertThat(merged(10, LARGE, 10 * LARGE, 0)).isEqualTo(10);
   }
 
   @Test
   void garbageOrFiltersThatDoNotFitMergeThemSooner() {
-    policy.setLiveBytes(LARGE);
-    assertThat(merged(6, LARGE)).isEqualTo(6);
-    policy.setLiveBytes(6 * LARGE);
+    assertThat(merged(6, LARGE, LARGE, 0)).isEqualTo(6);
     filtersFit = false;
-    assertThat(merged(6, LARGE)).isEqualTo(6);
+    assertThat(merged(6, LARGE, 6 * LARGE, 0)).isEqualTo(6);
+  }
+
+  @Test
+  void stateThatIsNotInMemorySettlesWithinHalfAsMuchAgainAsIsLive() {
+    policy.flushed(LARGE);
+    assertThat(merged(3, LARGE, LARGE, 0)).isZero();
+    policy.setSpilled(true);
+    assertThat(merged(3, LARGE, 5 * LARGE / 2, 0)).isZero();
+    policy.flushed(100); // Removals take little room.
+    assertThat(merged(3, LARGE, 2 * LARGE, 1_000)).isZero();
+    assertThat(merged(3, LARGE, 2 * LARGE, 11_000)).isEqualTo(3);
   }
 }

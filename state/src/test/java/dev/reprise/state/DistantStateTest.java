@@ -10,8 +10,12 @@ import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.upload.Uploads;
+import java.io.File;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -20,7 +24,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** State that is larger than memory, or than the disk, in a store that answers late. */
 class DistantStateTest {
@@ -100,6 +107,75 @@ class DistantStateTest {
       }
       assertThat(reads.get()).isLessThan(110);
     }
+  }
+
+  /** Asks for keys that no run has, and says how many reads of the store that took. */
+  private int readsForNewKeys(KeyedState state, int round) {
+    int before = reads.get();
+    IntStream.range(0, 10)
+        .mapToObj(i -> IntStream.range(0, 1000).map(n -> -10_000 * round - 1000 * i - n))
+        .forEach(batch -> StateRig.prefetch(state, batch.mapToObj(n -> cell(n).key()).toList()));
+    return reads.get() - before;
+  }
+
+  @Test
+  void newKeysStopNeedingTheStoreAndDamagedOutlinesHideNoKey(@TempDir Path cache) throws Exception {
+    List<Run> runs = written();
+    try (var engine = new StateEngine(store, cache, 2 * MIB, MIB / 2);
+        var state = StateRig.open(engine, runs)) {
+      learnThatItIsDistant(engine, state);
+      assertThat(engine.diskUsed()).isGreaterThan(10);
+      int round = 1;
+      while (outlines(cache).size() < runs.size() - 1) {
+        readsForNewKeys(state, round++);
+      }
+      // The filters alone pass about 300 of them.
+      assertThat(readsForNewKeys(state, round)).isLessThan(30);
+      verify(state, 0);
+      for (Path outline : outlines(cache)) {
+        Files.write(outline, new byte[(int) Files.size(outline)]);
+      }
+      verify(state, 1);
+    }
+    await(() -> outlines(cache).isEmpty());
+  }
+
+  private static void verify(KeyedState state, int first) {
+    List<Cell> some = IntStream.range(0, 500).mapToObj(i -> cell(first + 37 * i)).toList();
+    StateRig.prefetch(state, some.stream().map(Cell::key).toList());
+    some.forEach(cell -> assertThat(StateRig.get(state, cell.key())).isEqualTo(cell));
+  }
+
+  private static List<Path> outlines(Path cache) {
+    return Stream.of(cache.toFile().listFiles((_, name) -> name.endsWith(".outline")))
+        .map(File::toPath)
+        .toList();
+  }
+
+  @Test
+  @Timeout(60)
+  void deadVersionsOfStateThatIsNotInMemoryAreMergedAway() throws Exception {
+    var clock = new AtomicLong(System.currentTimeMillis());
+    try (var engine =
+            new StateEngine(objects, null, 8 * MIB, 0, () -> Instant.ofEpochMilli(clock.get()));
+        var state = StateRig.open(engine, List.of())) {
+      IntStream.range(0, 3 * KEYS).forEach(i -> StateRig.put(state, cell(i)));
+      long all = bytes(state.snapshot(1).join());
+      IntStream.range(0, 3 * KEYS)
+          .filter(i -> i % 2 == 0)
+          .forEach(i -> StateRig.put(state, new Cell(cell(i).key(), null, KeyedState.NO_WAKE)));
+      long lastMillis = clock.get() + CompactionPolicy.MAX_AGE.toMillis() / 2;
+      await(() -> {
+        clock.set(Math.min(clock.get() + 1_000, lastMillis));
+        return bytes(state.snapshot(2).join()) < all / 2 * 3 / 2;
+      });
+      assertThat(StateRig.get(state, cell(1).key())).isEqualTo(cell(1));
+      assertThat(StateRig.get(state, cell(2).key()).value()).isNull();
+    }
+  }
+
+  private static long bytes(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.object().length()).sum();
   }
 
   @Test

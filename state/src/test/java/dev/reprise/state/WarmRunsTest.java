@@ -75,7 +75,8 @@ class WarmRunsTest {
         WarmRuns heir = warmed(engine, inherited)) {
       assertThat(heir.warmth().skippedBytes()).isZero();
 
-      List<DiskCache.Handle> inUse = own.stream().map(it -> engine.disk.open(it.object())).toList();
+      List<DiskCache.Handle> inUse =
+          own.stream().map(it -> engine.disk.open(it.object(), KEY_GROUPS)).toList();
       await(() -> {
         inUse.forEach(handle -> handle.fetch(null));
         return inUse.stream().allMatch(DiskCache.Handle::isCached);

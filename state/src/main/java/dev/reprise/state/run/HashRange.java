@@ -24,6 +24,26 @@ public record HashRange(long first, long last) {
     return low;
   }
 
+  /** How many of some ascending hashes there are for every two of the hashes that they span. */
+  static float density(long[] hashes) {
+    int last = hashes.length - 1;
+    return last < 1 ? 0 : last / (((hashes[last] - hashes[0]) >>> 1) + 1f);
+  }
+
+  /** As {@link #floor}, and quicker if the hashes are about evenly spaced at their density. */
+  static int floorOfEven(long[] hashes, long hash, float density) {
+    if (hashes.length > 4) {
+      int guess = (int) (((hash - hashes[0]) >>> 1) * density);
+      int low = Math.min(Math.max(guess - 1, 0), hashes.length - 4);
+      int first = atOrBefore(hashes[low], hash);
+      int fourth = atOrBefore(hashes[low + 3], hash);
+      if (first != 0 && (fourth == 0 || low == hashes.length - 4)) {
+        return low - atOrBefore(hashes[low + 1], hash) - atOrBefore(hashes[low + 2], hash) - fourth;
+      }
+    }
+    return floor(hashes, hash);
+  }
+
   /**
    * All ones if so, or else zero. A branch on random hashes would be mispredicted half the time.
    */

@@ -72,6 +72,9 @@ public final class KeyBatchReader {
   /** Where each read's keys start in their list. */
   private int[] readStarts = {};
 
+  @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
+  private long touched;
+
   public KeyBatchReader(Reads reads) {
     this.reads = reads;
   }
@@ -282,6 +285,13 @@ public final class KeyBatchReader {
           active[missing] = k;
           missing += slots[k] == 0 ? 1 : 0;
         }
+        long sum = 0;
+        for (int i = first; i < passes; i++) {
+          int k = passed[i];
+          sum +=
+              PackedIndex.touchRows(slots[k], runs[k].directory.fraction(partitions[k], hashes[k]));
+        }
+        touched = sum;
         for (int i = first; i < passes; i++) {
           findBlock(passed[i]);
         }
@@ -359,13 +369,35 @@ public final class KeyBatchReader {
     return readCount;
   }
 
+  /** Rules out nearly all false positives among the passed keys whose runs are not on the disk. */
+  private void askOutlines(int passes) throws IOException {
+    int size = 0;
+    for (int i = 0; i < passes; i++) {
+      active[size] = passed[i];
+      size += runs[passed[i]].source.outline() != null && startedFor(passed[i]) == null ? 1 : 0;
+    }
+    reads.run(
+        size,
+        (i, scratch) -> {
+          int k = active[i];
+          Outline outline = runs[k].source.outline();
+          if (outline != null && !outline.mayHold(partitions[k], hashes[k], scratch)) {
+            blockLengths[k] = RULED_OUT;
+          }
+        });
+  }
+
   /** Reads from a distant store go on while the others are done. */
   private void readBlocks(int passes, boolean waits) throws IOException {
+    askOutlines(passes);
     int near = 0;
     int far = 0;
     for (int i = 0; i < passes; i++) {
       int k = passed[i];
       tooFar[k] = false;
+      if (blockLengths[k] == RULED_OUT) {
+        continue;
+      }
       boolean isFar = runs[k].source.isDistant() || startedFor(k) != null;
       if (isFar && !waits) {
         distantAt = System.nanoTime();
@@ -401,6 +433,7 @@ public final class KeyBatchReader {
   private boolean afford(int k, int before) {
     if (before >= 0
         && found[before] != UNREAD
+        && blockLengths[before] != RULED_OUT
         && runs[k] == runs[before]
         && blockStarts[k] == blockStarts[before]) {
       return true;

@@ -16,6 +16,7 @@ public final class Layer {
 
   // What a lookup needs of each run, without going through its reader.
   private final long[] firstHashes;
+  private final float runsAHash;
   private final long[] lastHashes;
   private final AtomicReferenceArray<@Nullable OpenRun> opened;
   private final AtomicInteger openCount = new AtomicInteger();
@@ -27,6 +28,7 @@ public final class Layer {
             .toList();
     bytes = runs.stream().mapToLong(RunReader::bytes).sum();
     firstHashes = runs.stream().mapToLong(run -> run.range().first()).toArray();
+    runsAHash = HashRange.density(firstHashes);
     lastHashes = runs.stream().mapToLong(run -> run.range().last()).toArray();
     opened = new AtomicReferenceArray<>(runs.size());
   }
@@ -41,7 +43,7 @@ public final class Layer {
 
   /** The position of the run whose range has the hash, or -1. */
   int runOf(long hash) {
-    int run = HashRange.floor(firstHashes, hash);
+    int run = HashRange.floorOfEven(firstHashes, hash, runsAHash);
     return run >= 0 && Long.compareUnsigned(hash, lastHashes[run]) <= 0 ? run : -1;
   }
 

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 public record Layers(List<Layer> list) {
   static final int MAX_READ_BYTES = 512 * 1024;
 
-  private static final int SAMPLE_BYTES = 2 << 20;
+  private static final int SAMPLE_BYTES = 1 << 20;
 
   /** What a run takes for a cell besides its key and value, roughly. */
   private static final int CELL_OVERHEAD_BYTES = 16;
@@ -75,20 +75,38 @@ public record Layers(List<Layer> list) {
     return new Layers(kept);
   }
 
-  /** About how much a merge would leave. Any narrow range of hashes is a fair sample of keys. */
+  /**
+   * About how much a merge would leave, which is at least 1. Any narrow range of hashes is a fair
+   * sample of keys.
+   */
   public long liveBytes(HashRange range) throws IOException {
     long scale = Math.max(2, bytes() / SAMPLE_BYTES);
     long width = Long.divideUnsigned(range.last() - range.first(), scale);
     long first = range.first() + ThreadLocalRandom.current().nextLong(scale) * width;
-    long all = bytes();
+    var sample = new HashRange(first, first + width);
+    long[] all = {0};
+    List<CellCursor> inputs =
+        list.stream().map(layer -> weighed(layer.cells(sample, MAX_READ_BYTES / 2), all)).toList();
     long live = 0;
-    for (var cells = cells(new HashRange(first, first + width), false, 0); cells.next(); ) {
-      live += (cells.length() + CELL_OVERHEAD_BYTES) * scale;
-      if (live / 2 > all) {
-        return 0; // One key's parts crowd the sample, so it says nothing of the others.
-      }
+    // One key's parts may crowd the range.
+    for (var cells = new MergeCursor(inputs, false); all[0] < 8 * SAMPLE_BYTES && cells.next(); ) {
+      live += cells.length() + CELL_OVERHEAD_BYTES;
     }
-    return Math.min(live, all);
+    return all[0] == 0 ? bytes() : Math.max(1, (long) ((double) bytes() * live / all[0]));
+  }
+
+  private static CellCursor weighed(CellCursor cells, long[] total) {
+    return new CellCursor() {
+      @Override
+      public boolean next() throws IOException {
+        if (!cells.next()) {
+          return false;
+        }
+        pointAt(cells);
+        total[0] += length() + CELL_OVERHEAD_BYTES;
+        return true;
+      }
+    };
   }
 
   /** Gives the parts of the key with this hash, and perhaps of others, until it is told to stop. */
@@ -115,12 +133,13 @@ public record Layers(List<Layer> list) {
   /** Likewise, sharing {@code room} bytes of the heap among the layers' buffers. */
   public CellCursor cells(HashRange range, boolean withRemovals, long room) {
     return new MergeCursor(
-        list.stream().map(layer -> layer.cells(range, readBytes(room))).toList(), withRemovals);
+        list.stream().map(layer -> layer.cells(range, readBytes(layer, room))).toList(),
+        withRemovals);
   }
 
   /** About how much such a cursor holds, which is at least a partition of each layer. */
   public long bufferBytes(long room) {
-    return list.stream().mapToLong(layer -> Math.min(layer.bytes(), readBytes(room))).sum();
+    return list.stream().mapToLong(layer -> Math.min(layer.bytes(), readBytes(layer, room))).sum();
   }
 
   /**
@@ -134,7 +153,9 @@ public record Layers(List<Layer> list) {
     return RunWriter.heapFor(largest);
   }
 
-  private int readBytes(long room) {
-    return Math.clamp(room / list.size(), RunWriter.PARTITION_BYTES, MAX_READ_BYTES);
+  /** Layers share the room by their sizes, so that each takes as many reads. */
+  private int readBytes(Layer layer, long room) {
+    long share = (long) ((double) room * layer.bytes() / Math.max(1, bytes()));
+    return Math.clamp(share, RunWriter.PARTITION_BYTES, MAX_READ_BYTES);
   }
 }

@@ -3,6 +3,7 @@ package dev.reprise.state.run;
 import dev.reprise.state.memory.SharedBlocks;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A run whose directory has been read, with those of its indexes that are cached. Thread-safe. */
@@ -84,18 +85,27 @@ final class OpenRun {
   /** Reads an index as it is stored. */
   byte[] readIndex(int partition) throws IOException {
     long start = directory.indexStart(partition);
-    int length = (int) (directory.end(partition) - start);
-    return source.read(
+    return readIndexes(
+        partition,
+        partition + 1,
         start,
-        length,
+        (int) (directory.end(partition) - start),
         bytes -> PartitionIndex.verify(bytes, start, directory.cellBytes(partition)));
+  }
+
+  private <T> T readIndexes(int first, int end, long start, int length, Function<byte[], T> parser)
+      throws IOException {
+    Outline outline = source.outline();
+    T near = outline == null ? null : outline.indexes(first, end, parser);
+    return near != null ? near : source.read(start, length, parser);
   }
 
   /** Caches every index, if there is a summary and room for it, and {@code wanted} is missing. */
   synchronized void readSummary(int wanted) throws IOException {
     int length = directory.summaryBytes();
     if (length > 0 && !isCached(wanted) && cache.hasRoom(directory.partitions(), length)) {
-      byte[][] all = source.read(directory.summaryStart(), length, this::split);
+      byte[][] all =
+          readIndexes(0, directory.partitions(), directory.summaryStart(), length, this::split);
       for (int partition = 0; partition < all.length; partition++) {
         cache.offer(this, partition, all[partition]);
       }

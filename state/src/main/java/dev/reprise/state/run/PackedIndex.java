@@ -72,6 +72,13 @@ final class PackedIndex {
     return SharedBlocks.getLong(address(slot) + 8L * RunFormat.filterWord(hash, (int) slot & U16));
   }
 
+  /** Loads what {@link #blockOf} will, so that the cache misses of many keys overlap. */
+  static long touchRows(long slot, float fraction) {
+    long head = address(slot) + 8 * (slot & U16);
+    int blocks = (int) SharedBlocks.getLong(head) & U16;
+    return SharedBlocks.getLong(head + 4L * Math.clamp((int) (fraction * blocks), 0, blocks));
+  }
+
   /**
    * The block that probably has a hash: its start in the partition times 2^32, plus its length.
    *

@@ -3,6 +3,7 @@ package dev.reprise.state.run;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Malformed;
 import java.io.IOException;
+import java.util.Arrays;
 
 /** Where a run's partitions and timer blocks are. See {@link RunFormat}. */
 final class RunDirectory {
@@ -18,6 +19,7 @@ final class RunDirectory {
   private final long[] indexStarts;
   private final long[] lastTimes;
   private final long[] lastHashes;
+  private final float partitionsAHash;
   private final long indexBytes;
   private final int summaryBytes;
   final boolean hasCopies;
@@ -93,6 +95,7 @@ final class RunDirectory {
       starts[i] = in.readFixedLong();
       indexStarts[i] = in.readFixedLong();
     }
+    partitionsAHash = HashRange.density(firstHashes);
     for (int i = 0; i < trailer.timerBlocks; i++) {
       lastTimes[i] = in.readFixedLong();
       lastHashes[i] = in.readFixedLong();
@@ -137,7 +140,7 @@ final class RunDirectory {
 
   /** The last partition that starts at or before the hash, or -1. */
   int partitionOf(long hash) {
-    return HashRange.floor(firstHashes, hash);
+    return HashRange.floorOfEven(firstHashes, hash, partitionsAHash);
   }
 
   /** How far through its partition's hashes one is, from 0 to 1. In the last, it is a guess. */
@@ -148,6 +151,14 @@ final class RunDirectory {
             ? firstHashes[partition + 1] - first
             : first - firstHashes[Math.max(0, partition - 1)];
     return (float) ((hash - first) >>> 1) / ((span >>> 1) + 1f);
+  }
+
+  /** A checked copy of a partition's index, from a read that began at {@code readStart}. */
+  byte[] indexIn(byte[] read, long readStart, int partition) {
+    long start = indexStarts[partition];
+    byte[] index =
+        Arrays.copyOfRange(read, (int) (start - readStart), (int) (end(partition) - readStart));
+    return PartitionIndex.verify(index, start, cellBytes(partition));
   }
 
   long firstHash(int partition) {

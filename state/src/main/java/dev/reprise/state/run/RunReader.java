@@ -221,9 +221,7 @@ public final class RunReader {
                 var found = new ArrayList<int[]>();
                 for (int partition = first; partition < nextPartition; partition++) {
                   long indexStart = directory.indexStart(partition);
-                  int end = (int) (directory.end(partition) - start);
-                  byte[] index = Arrays.copyOfRange(read, (int) (indexStart - start), end);
-                  PartitionIndex.verify(index, indexStart, indexStart - directory.start(partition));
+                  byte[] index = directory.indexIn(read, start, partition);
                   found.addAll(verify(index, 0, PartitionIndex.blocks(index), indexStart, start));
                 }
                 return found;

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Ranged reads of one run's object. Thread-safe. */
 public interface RunSource {
@@ -31,6 +32,11 @@ public interface RunSource {
   /** Whether a read would wait for a distant store. */
   default boolean isDistant() {
     return false;
+  }
+
+  /** What the disk has of it, if that is an outline and not the run. */
+  default @Nullable Outline outline() {
+    return null;
   }
 
   /** Starts to read a range on another thread. It is not checked, nor tried again. */
