@@ -13,3 +13,11 @@ tests:
     promql_expr_test:
       - {expr: count(ALERTS), eval_time: 10m30s, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="RepriseNotCommitting"})', eval_time: 11m, exp_samples: [{labels: "{}", value: 1}]}
+  - name: State that nears the size of a disk raises a ticket, which outlasts a merge
+    interval: 1m
+    input_series:
+      - {series: 'reprise_state_disk_ratio{pipeline="p"}', values: 0.6x9 0.75 0.55x50}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 9m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="RepriseDiskFilling"})', eval_time: 30m, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: count(ALERTS), eval_time: 50m, exp_samples: []}

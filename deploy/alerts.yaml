@@ -56,6 +56,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.pipeline }} has been behind its input for ten minutes. The console shows its bottleneck."
+      - alert: RepriseDiskFilling
+        # Merges make a snapshot swing, so this goes by its peaks.
+        expr: max_over_time(reprise_state_disk_ratio[30m]) >= 0.7
+        labels: {severity: ticket}
+        annotations:
+          summary: "State is outgrowing the disk of a node that runs {{ $labels.pipeline }}. Raise --disk, or add nodes. reprise status {{ $labels.pipeline }} names the node."
       - alert: RepriseSickNode
         expr: reprise_sick_nodes > 0
         for: 5m

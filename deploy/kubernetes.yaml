@@ -44,7 +44,9 @@ spec:
             - --advertise=$(POD_IP)
             - --metrics=0.0.0.0:7401
             - --memory=8G
-            - --disk=50G
+            # For 50 GB of live state and as much for heirs. See docs/guides/sizing.md.
+            - --disk=200G
+            - --log-disk=20G
           env:
             - {name: REPRISE_STORE, value: "s3://BUCKET/PREFIX?region=eu-west-2"}
             - {name: REPRISE_JAVA_OPTS, value: -Xmx4g}
@@ -58,7 +60,7 @@ spec:
             httpGet: {path: /healthz, port: metrics, scheme: HTTPS}
             timeoutSeconds: 5
           resources:
-            requests: {cpu: "4", memory: 14Gi, ephemeral-storage: 60Gi}
+            requests: {cpu: "4", memory: 14Gi, ephemeral-storage: 230Gi}
             limits: {memory: 14Gi}
           securityContext:
             allowPrivilegeEscalation: false

@@ -175,6 +175,10 @@ final class Metrics {
         "The state that heirs should hold, and don't.",
         of,
         it.heirs().missingBytes() + it.heirs().skippedBytes());
+    Capacity.Disk disk = it.fullestDisk();
+    if (disk != null) {
+      gauge("state_disk_ratio", "State in use over --disk, on its fullest node.", of, disk.used());
+    }
     Capacity.Waiting waiting = it.waiting();
     if (waiting != null) {
       gauge(

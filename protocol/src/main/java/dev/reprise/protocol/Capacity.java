@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param wantedCores the cores that would keep up with its input, with room to recover
  * @param waiting null unless all its sources can count their backlog
  * @param heirs how much of its state its heirs hold
+ * @param fullestDisk of the nodes that run it
  * @param moving the planned change that it is preparing
  */
 public record Capacity(
@@ -20,6 +21,7 @@ public record Capacity(
     double wantedCores,
     @Nullable Waiting waiting,
     Warmth heirs,
+    @Nullable Disk fullestDisk,
     @Nullable Moving moving) {
   /**
    * The input that has arrived and not been read.
@@ -27,6 +29,23 @@ public record Capacity(
    * @param millis how long the oldest of it has waited, at least
    */
   public record Waiting(long records, long millis) {}
+
+  /** {@code used} is the size of all the state that a node's tasks use, as a share of its disk. */
+  public record Disk(String node, double used) {
+    /** Leaves time to act before a snapshot's usual swings take it past the disk. */
+    private static final double NEARLY_FULL = 0.7;
+
+    /** What to tell an operator, or null if there is room. */
+    public @Nullable String warning() {
+      return used < NEARLY_FULL
+          ? null
+          : "state is %d%% of --disk on %s, %s: raise --disk, or add nodes"
+              .formatted(
+                  Math.round(100 * used),
+                  node,
+                  used > 1 ? "so some is read from the store" : "and will slow down past 100%");
+    }
+  }
 
   /** {@code missingBytes} is the state that the next attempt's nodes have yet to fetch. */
   public record Moving(String why, long missingBytes) {}

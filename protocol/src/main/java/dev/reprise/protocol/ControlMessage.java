@@ -231,6 +231,7 @@ public sealed interface ControlMessage {
    * @param ready whether the node can take batches
    * @param reports how many {@link Reported} messages it has sent
    * @param logRoomUsed the fraction of the node's room for logs that waiting ones have taken
+   * @param stateDiskUsed as {@link Environment#stateDiskUsed}
    * @param stopping whether its process has been told to end
    * @param usage comes about once a second, while the tasks run
    * @param roll the version of the {@link Roll} that its deployment has
@@ -242,6 +243,7 @@ public sealed interface ControlMessage {
       int reports,
       List<OperatorGauge> gauges,
       double logRoomUsed,
+      double stateDiskUsed,
       long storeSilentMillis,
       boolean stopping,
       @Nullable Usage usage,

@@ -112,6 +112,9 @@ public interface Environment {
   /** The fraction of this node's room for logs that waiting ones have taken. */
   double logRoomUsed();
 
+  /** The size of the state that this node's tasks use, as a share of its disk cache. */
+  double stateDiskUsed();
+
   /** An empty set of runs for this node to keep warm, which the caller closes. */
   WarmRuns warmRuns(WarmRuns.Purpose purpose);
 

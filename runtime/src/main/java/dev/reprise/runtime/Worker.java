@@ -132,6 +132,11 @@ public final class Worker implements AutoCloseable {
     return recorder.roomUsed();
   }
 
+  /** As {@link StateEngine#diskUsed}. */
+  public double stateDiskUsed() {
+    return state.diskUsed();
+  }
+
   /** As {@link StateEngine#warmRuns}. */
   public WarmRuns warmRuns(WarmRuns.Purpose purpose) {
     return state.warmRuns(purpose);

@@ -222,6 +222,10 @@ public final class StatusText {
           "scaling   by itself, from %s %s: %s"
               .formatted(bounds.least(), most, capacity.decision()));
     }
+    String disk = capacity.fullestDisk() == null ? null : capacity.fullestDisk().warning();
+    if (disk != null) {
+      lines.add("disk      " + disk);
+    }
     var heirs = capacity.heirs();
     if (heirs.keptBytes() + heirs.missingBytes() + heirs.skippedBytes() > 0) {
       lines.add(

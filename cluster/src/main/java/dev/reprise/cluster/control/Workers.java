@@ -302,6 +302,7 @@ final class Workers {
             share.reports,
             gauges,
             context.env.logRoomUsed(),
+            context.env.stateDiskUsed(),
             context.storeSilentMillis(),
             context.stopping(),
             usage(share),

@@ -4,6 +4,7 @@ import static dev.reprise.protocol.Context.BEAT_MILLIS;
 
 import dev.reprise.connect.FolderUrl;
 import dev.reprise.connect.source.RenamedFiles;
+import dev.reprise.protocol.Capacity;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.ControlMessage.Progress;
@@ -231,6 +232,10 @@ final class Attempt {
 
   List<OperatorGauge> gauges() {
     return crew.gauges();
+  }
+
+  Capacity.@Nullable Disk fullestDisk() {
+    return crew.fullestDisk();
   }
 
   /** Whether the next attempt may yet meet the slow records that swamped this or an earlier one. */

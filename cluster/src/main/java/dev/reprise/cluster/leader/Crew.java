@@ -1,15 +1,18 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.protocol.Capacity;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Progress;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes without which an attempt can't go on: what each last said, and which is to blame when
@@ -21,6 +24,7 @@ final class Crew {
     boolean drained;
     boolean stopping;
     int reports;
+    double stateDiskUsed;
     List<OperatorGauge> gauges = List.of();
   }
 
@@ -95,6 +99,13 @@ final class Crew {
         .reduce(0, Math::max);
   }
 
+  Capacity.@Nullable Disk fullestDisk() {
+    return nodes.entrySet().stream()
+        .map(node -> new Capacity.Disk(node.getKey().address(), node.getValue().stateDiskUsed))
+        .max(Comparator.comparingDouble(Capacity.Disk::used))
+        .orElse(null);
+  }
+
   /** Says that the attempt is over. */
   void dismiss() {
     dismissed = true;
@@ -111,6 +122,7 @@ final class Crew {
     node.ready = progress.ready();
     node.stopping = progress.stopping();
     node.gauges = progress.gauges();
+    node.stateDiskUsed = progress.stateDiskUsed();
     if (progress.reports() > node.reports) {
       fail.accept("a report from " + from + " was lost");
     } else if (context.cutOffFromStore(progress.storeSilentMillis())) {

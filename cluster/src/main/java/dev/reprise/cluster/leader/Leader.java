@@ -677,7 +677,9 @@ public final class Leader {
         now.holds(),
         context.env.sampling().results(pipeline),
         backlog.status(now),
-        state == PipelineStatus.State.RUNNING ? movePolicy.capacity(now) : null,
+        state == PipelineStatus.State.RUNNING
+            ? movePolicy.capacity(now, attempt == null ? null : attempt.fullestDisk())
+            : null,
         now.setbacks().latest(SETBACKS_IN_STATUS),
         now.moves(),
         problem.text,

@@ -148,13 +148,14 @@ final class MovePolicy {
   }
 
   /** For the status of a pipeline that is running. */
-  Capacity capacity(History history) {
+  Capacity capacity(History history, Capacity.@Nullable Disk fullestDisk) {
     return new Capacity(
         history.scaling(),
         history.scaling() == null ? null : scale.decision(),
         scale.wantedCores(),
         scale.waiting(),
         heirs.warmth(),
+        fullestDisk,
         reason == null ? null : new Capacity.Moving(reason.why, preparation.missingBytes()));
   }
 

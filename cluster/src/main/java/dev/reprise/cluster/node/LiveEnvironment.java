@@ -466,6 +466,11 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   }
 
   @Override
+  public double stateDiskUsed() {
+    return worker.stateDiskUsed();
+  }
+
+  @Override
   public void deploy(
       Assignment assignment,
       Map<Integer, Member> nodes,

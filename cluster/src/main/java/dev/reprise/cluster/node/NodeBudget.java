@@ -13,7 +13,7 @@ import java.nio.file.Path;
 final class NodeBudget {
   private static final long LEAST_BYTES = 32L << 20;
   private static final long MOST_DEFAULT_MEMORY_BYTES = 8L << 30;
-  private static final long MOST_DEFAULT_DISK_BYTES = 64L << 30;
+  private static final long MOST_DEFAULT_LOG_DISK_BYTES = 64L << 30;
   private static final long MOST_RECORDER_BYTES = 2L << 30;
   private static final long MOST_OUTPUT_BYTES = 512L << 20;
 
@@ -28,7 +28,7 @@ final class NodeBudget {
       throw new IllegalArgumentException(
           "a node needs at least " + (LEAST_BYTES >> 20) + " MiB of memory");
     }
-    long disk = disk(options, options.diskBytes());
+    long disk = disk(options, options.diskBytes(), Long.MAX_VALUE);
     long recorder =
         Math.clamp(memory / 4, Math.min(memory / 2, USEFUL_RECORDER_BYTES), MOST_RECORDER_BYTES);
     long output = Math.min(memory / 8, MOST_OUTPUT_BYTES);
@@ -42,15 +42,18 @@ final class NodeBudget {
     boolean sameDisk =
         store instanceof DirectoryStore
             && Files.getFileStore(Path.of(store.url())).equals(Files.getFileStore(options.dir()));
-    return sameDisk && options.logDiskBytes() == 0 ? 0 : disk(options, options.logDiskBytes());
+    return sameDisk && options.logDiskBytes() == 0
+        ? 0
+        : disk(options, options.logDiskBytes(), MOST_DEFAULT_LOG_DISK_BYTES);
   }
 
-  private static long disk(Node.Options options, long asked) throws IOException {
+  private static long disk(Node.Options options, long asked, long mostByDefault)
+      throws IOException {
     if (asked < 0) {
       throw new IllegalArgumentException("a node's disk limit can't be negative");
     }
     long free = Files.getFileStore(options.dir()).getUsableSpace();
-    return asked > 0 ? asked : Math.min(free / 8, MOST_DEFAULT_DISK_BYTES);
+    return asked > 0 ? asked : Math.min(free / 8, mostByDefault);
   }
 
   /** An eighth of the machine's memory, or of the container's. */

@@ -275,6 +275,11 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
+  public double stateDiskUsed() {
+    return 0;
+  }
+
+  @Override
   public double logRoomUsed() {
     return room.used();
   }
