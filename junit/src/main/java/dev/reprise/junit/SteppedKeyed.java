@@ -89,7 +89,11 @@ final class SteppedKeyed extends SteppedTask {
       return;
     }
     LogEntry.DueKeys due =
-        clockTimerIndex.take(stepper.outside.clock, 1 + stepper.random.nextInt(64));
+        clockTimerIndex.take(
+            task,
+            stepper.outside.clock,
+            stepper.outside.stoppedMillis,
+            1 + stepper.random.nextInt(64));
     if (due != null) {
       task.apply(due);
       driver.afterCause();

@@ -396,7 +396,9 @@ final class KeyedRunner extends TaskRunner {
   private long ring(ClockTimerIndex index) {
     long now = System.currentTimeMillis();
     int limit = Math.min(TIMERS_A_SLICE, rings.begin());
-    LogEntry.DueKeys due = index.take(now, Math.toIntExact(limit + eventsSinceRing));
+    LogEntry.DueKeys due =
+        index.take(
+            task, now, owner.assignment.stoppedMillis(), Math.toIntExact(limit + eventsSinceRing));
     eventsSinceRing = 0;
     if (due == null) {
       return TimeUnit.MILLISECONDS.toNanos(index.nothingBefore() - now);
@@ -439,6 +441,13 @@ final class KeyedRunner extends TaskRunner {
     return holding.records().isEmpty()
         ? task.recordedWatermark()
         : Math.max(holding.records().getLast().watermark(), EndOfInput.last(inbox.watermark()));
+  }
+
+  @Override
+  @Nullable Long runningMillis() {
+    return task.mayHaveAlarms(owner.assignment.level())
+        ? System.currentTimeMillis() - owner.assignment.stoppedMillis()
+        : null;
   }
 
   @Override

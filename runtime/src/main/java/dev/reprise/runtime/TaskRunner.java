@@ -566,6 +566,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     long late = task.outbox().late();
     boolean done = task.emittedWatermark() == Long.MAX_VALUE;
     Long idleUpTo = inputIdle() ? owedAfter() : null;
+    Long running = runningMillis();
     String name = self.operator().name();
     CompletableFuture<Optional<LedgerSnapshot>> ledger = snapshotLedger(ended);
     CompletableFuture<Void> durable =
@@ -593,7 +594,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         ledger.join().orElse(null),
                         coordinator,
                         shortRows,
-                        null))
+                        running))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     owner.epochs.passed(ended);
@@ -622,6 +623,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         events, task.outbox().remakes(), task.emittedWatermark(), idle(), System.nanoTime());
     OperatorGauge last = gauge();
     return new Handover.Tally(last.events(), last.remakes(), last.metrics());
+  }
+
+  /** The time of the clock that leaves out stops, if only the task can know that it is needed. */
+  @Nullable Long runningMillis() {
+    return null;
   }
 
   /** The watermark of its input after all that it has been sent. */

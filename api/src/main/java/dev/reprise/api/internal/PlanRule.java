@@ -43,7 +43,10 @@ public enum PlanRule {
       2, "a CSV file's header is passed over with any title above it, where they used to be rows"),
   /** It names the columns in the folder's URL, which release 0.6.0 would refuse. */
   PARQUET_BYTES(
-      2, "a BYTES column gets the UTF-8 of Parquet's text, which used to be decoded as Base64");
+      2, "a BYTES column gets the UTF-8 of Parquet's text, which used to be decoded as Base64"),
+
+  /** A key with a lifetime has a {@link KeyAlarm}, which release 0.6.0 would never ring. */
+  EXPIRY_BY_ALARMS(2, "a key with a lifetime takes less room and time");
 
   /** The plan version of every script that release 0.6.0 or earlier compiled. */
   public static final int FIRST = 1;

@@ -57,6 +57,15 @@ public interface Scripted {
     return ((Stops) state).stoppedMillis();
   }
 
+  /** Asks a {@link KeyAlarm}. A node of release 0.6.0 has neither that nor this method. */
+  static long alarmMillis(KeyState<?> state) {
+    return ((KeyAlarm) state).alarmMillis();
+  }
+
+  static void setAlarm(KeyState<?> state, long timeMillis) {
+    ((KeyAlarm) state).setAlarm(timeMillis);
+  }
+
   List<Part> parts();
 
   /** Which of the {@link PlanRule}s it was compiled by. */

@@ -3,22 +3,27 @@ package dev.reprise.cluster.node;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.PipelineDefinition;
 import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.pipelines.Aging;
+import dev.reprise.cluster.pipelines.AgingByAlarms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunningClockTest {
   private static final long DOWN_MILLIS = 700;
 
-  @Test
-  void itLeavesOutEachTimeThatTheStateLayUnused(@TempDir Path dir) throws Exception {
+  @ParameterizedTest
+  @ValueSource(classes = {Aging.class, AgingByAlarms.class})
+  void itLeavesOutEachTimeThatTheStateLayUnused(
+      Class<? extends PipelineDefinition> code, @TempDir Path dir) throws Exception {
     try (var cluster = new TestCluster(dir, 1)) {
       long begun = System.currentTimeMillis();
-      var words = new FollowedWords(cluster, cluster.jar(Aging.class), 100, 1_000_000);
+      var words = new FollowedWords(cluster, cluster.jar(code), 100, 1_000_000);
       cluster.client.submit(words.job("words", 2));
       eventually(() -> cluster.output("words").size() == words.records());
       assertThat(stopped(cluster, "words")).isZero();

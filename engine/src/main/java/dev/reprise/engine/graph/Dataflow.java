@@ -200,6 +200,11 @@ public final class Dataflow {
                     && it.updatedBy().equals(List.of(operator)));
   }
 
+  /** The plan version of its script, or 0 if it is Java code. */
+  public int planVersion() {
+    return script == null ? 0 : script.planVersion();
+  }
+
   /** Java code gives a message a key without saying whether it replaces an earlier message. */
   public boolean saysWhatKeysMean() {
     return script != null;

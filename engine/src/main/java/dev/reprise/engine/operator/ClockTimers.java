@@ -130,15 +130,22 @@ public sealed class ClockTimers permits CountedClockTimers {
   }
 
   private void fire(Due due) {
+    fireAsOne(due.timer.eventTime(), () -> due.set.fire(due.timer.id(), onTimer));
+  }
+
+  /**
+   * Runs a function as a clock timer's. It has the given event time while there is no watermark.
+   */
+  final void fireAsOne(long timeWithoutWatermark, Runnable function) {
     long eventTime = outbox.time();
     long watermark = slot.lastWatermark();
     outbox.time(
         watermark == Long.MIN_VALUE
-            ? due.timer.eventTime()
+            ? timeWithoutWatermark
             : Math.min(watermark + 1, Logic.MAX_TIME));
     firing = true;
     try {
-      due.set.fire(due.timer.id(), onTimer);
+      function.run();
     } finally {
       firing = false;
     }

@@ -5,6 +5,7 @@ import static dev.reprise.state.KeyedState.NO_WAKE;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.StateField;
+import dev.reprise.api.internal.KeyAlarm;
 import dev.reprise.api.internal.Stops;
 import dev.reprise.api.internal.ValueCopier;
 import dev.reprise.data.batch.RowCodec;
@@ -15,6 +16,7 @@ import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Rule;
 import dev.reprise.effects.Outside;
+import dev.reprise.effects.Redirected;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * and the end of input.
  */
 public final class FieldsLogic<K, T, S, R>
-    implements KeyedLogic, KeyState<S>, ValueCopier<S>, Stops {
+    implements KeyedLogic, KeyState<S>, ValueCopier<S>, Stops, KeyAlarm {
   /** How many times in one lifetime a quiet key is swept, at most. */
   private static final int SWEEPS = 16;
 
@@ -62,6 +64,7 @@ public final class FieldsLogic<K, T, S, R>
   private final List<Object> views = new ArrayList<>();
   private final @Nullable WaitingRecords<T> waiting;
   private final @Nullable ClockTimers clockTimers;
+  private final @Nullable AlarmTimes alarms;
   private final boolean ownTimerWaits;
   private final boolean countsTurns;
   private final PartTree[] collections;
@@ -71,6 +74,7 @@ public final class FieldsLogic<K, T, S, R>
   private @Nullable S value;
   private long valueTime;
   private long wake;
+  private long alarm;
   private boolean changed;
   private long nextIdLoaded;
   private long wakesSet;
@@ -85,8 +89,9 @@ public final class FieldsLogic<K, T, S, R>
       RowCodec<?> input,
       EventSlot slot,
       EmitterChain chain,
-      Emitter<?> out) {
-    return new FieldsLogic<>(process, (RowCodec<T>) input, slot, chain, (Emitter<R>) out);
+      Emitter<?> out,
+      @Nullable AlarmTimes alarms) {
+    return new FieldsLogic<>(process, (RowCodec<T>) input, slot, chain, (Emitter<R>) out, alarms);
   }
 
   private FieldsLogic(
@@ -94,7 +99,8 @@ public final class FieldsLogic<K, T, S, R>
       RowCodec<T> inputCodec,
       EventSlot slot,
       EmitterChain chain,
-      Emitter<R> out) {
+      Emitter<R> out,
+      @Nullable AlarmTimes alarms) {
     this.process = process;
     this.keyCodec = Codecs.of(process.keyType());
     this.inputCodec = inputCodec;
@@ -139,6 +145,7 @@ public final class FieldsLogic<K, T, S, R>
               : new ClockTimers(onClock, slot, outbox, callOnTimer);
       clockTimers.noteEventTimes();
     }
+    this.alarms = clockTimers == null ? null : alarms;
     if (process.outOfOrder() == null) {
       waiting = null;
     } else {
@@ -168,7 +175,13 @@ public final class FieldsLogic<K, T, S, R>
   @Override
   public void onTimer() {
     load(false);
-    fireChain();
+    if (alarms != null && AlarmTimes.isAlarm(outbox.time())) {
+      alarm = AlarmTimes.timeOf(outbox.time());
+      ringAlarm();
+      alarm = NEVER; // The input has ended.
+    } else {
+      fireChain();
+    }
     save();
   }
 
@@ -236,6 +249,14 @@ public final class FieldsLogic<K, T, S, R>
       remove();
       cancelWake();
       Arrays.stream(trees).forEach(PartTree::clear);
+    }
+  }
+
+  private void ringAlarm() {
+    long rung = alarm;
+    Objects.requireNonNull(clockTimers).fireAsOne(0, callOnTimer);
+    if (alarm == rung) {
+      alarm = NEVER;
     }
   }
 
@@ -311,8 +332,12 @@ public final class FieldsLogic<K, T, S, R>
     if (clockTimers != null) {
       clockTimers.begin(due);
     }
+    alarm = alarms == null ? NEVER : AlarmTimes.timeOf(slot.wake);
     expire();
     if (clockTimers != null && (due || countsTurns || !slot.isPastTheEnd(outbox.time()))) {
+      if (alarm != NEVER && alarm <= Redirected.currentTimeMillis() - stoppedMillis()) {
+        ringAlarm();
+      }
       clockTimers.ring(due);
     }
   }
@@ -368,12 +393,22 @@ public final class FieldsLogic<K, T, S, R>
     slot.wake = holds ? Math.min(firstDue(), ownWake()) : wake;
     if (clockTimers != null) {
       clockTimers.finish();
+      if (alarm != NEVER && holds && !clockTimers.any()) {
+        keepAlarm();
+      }
     }
     if (!holds && wake == NO_WAKE) {
       slot.remove();
     } else if (!isAsLoaded()) {
       write(slot.replace());
     }
+  }
+
+  private void keepAlarm() {
+    if (firstDue() != NO_WAKE) {
+      throw new IllegalStateException("a key with an alarm can't have a timer of event time");
+    }
+    slot.wake = AlarmTimes.wakeOf(alarm);
   }
 
   /** A key's timer comes less than this after some of its state has expired. */
@@ -491,6 +526,20 @@ public final class FieldsLogic<K, T, S, R>
   @Override
   public long stoppedMillis() {
     return Outside.stoppedMillis();
+  }
+
+  @Override
+  public long alarmMillis() {
+    return alarm;
+  }
+
+  @Override
+  public void setAlarm(long timeMillis) {
+    if (timeMillis != NEVER) {
+      Objects.requireNonNull(alarms, "only a script's operator with clock timers has alarms")
+          .noteSet(timeMillis);
+    }
+    alarm = timeMillis;
   }
 
   @Override

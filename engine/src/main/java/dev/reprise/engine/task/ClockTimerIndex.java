@@ -1,5 +1,6 @@
 package dev.reprise.engine.task;
 
+import dev.reprise.api.internal.KeyAlarm;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -31,6 +32,7 @@ public final class ClockTimerIndex implements AutoCloseable {
   private final long[] hashes = new long[AHEAD];
   private final long[] times = new long[AHEAD];
   private long nothingBefore = Long.MIN_VALUE;
+  private long stoppedMillis;
 
   public ClockTimerIndex(KeyedState state) {
     this.state = state;
@@ -38,6 +40,13 @@ public final class ClockTimerIndex implements AutoCloseable {
 
   /** Must follow each cause of the task. */
   public void update(KeyedTask task) {
+    AlarmQueue alarms = task.alarms();
+    if (alarms != null) {
+      long soonest = alarms.set.takeSoonest();
+      if (soonest != KeyAlarm.NEVER) {
+        nothingBefore = Math.min(nothingBefore, soonest + stoppedMillis);
+      }
+    }
     Bytes moved = task.movedClockTimers();
     records.reset(moved.array(), moved.from(), moved.to());
     for (int count = AHEAD; count == AHEAD; ) {
@@ -74,17 +83,28 @@ public final class ClockTimerIndex implements AutoCloseable {
     return state.firstDue(Long.MAX_VALUE, key) == KeyedState.NO_WAKE;
   }
 
-  /** Removes some of the keys that are due, and returns their cause, until the next call. */
-  public LogEntry.@Nullable DueKeys take(long now, int limit) {
+  /**
+   * Removes some of the keys that are due, and returns their cause, until the next call. Among them
+   * are the task's keys whose alarms are due, by a clock that is {@code stopped} behind.
+   */
+  public LogEntry.@Nullable DueKeys take(KeyedTask task, long now, long stopped, int limit) {
+    stoppedMillis = stopped;
+    if (nothingBefore > now) {
+      return null;
+    }
     due.clear();
-    for (int taken = 0; taken < limit && nothingBefore <= now; taken++) {
-      long time = state.firstDue(now + HORIZON_MILLIS, key);
-      nothingBefore = Math.min(time, now + HORIZON_MILLIS);
-      if (time <= now) {
-        Records.begin(due, key.array(), 0, key.size(), time);
-        state.select(key.array(), 0, key.size(), Keys.hash(key.array(), 0, key.size()));
-        state.wake(KeyedState.NO_WAKE);
-      }
+    long horizon = now + HORIZON_MILLIS;
+    int left = limit;
+    long time;
+    for (; (time = state.firstDue(horizon, key)) <= now && left > 0; left--) {
+      Records.begin(due, key.array(), 0, key.size(), time);
+      state.select(key.array(), 0, key.size(), Keys.hash(key.array(), 0, key.size()));
+      state.wake(KeyedState.NO_WAKE);
+    }
+    nothingBefore = Math.min(time, horizon);
+    AlarmQueue alarms = task.alarms();
+    if (alarms != null) {
+      nothingBefore = Math.min(nothingBefore, alarms.addDue(now, horizon, stopped, left, due));
     }
     return due.size() == 0 ? null : new LogEntry.DueKeys(Bytes.of(due));
   }

@@ -2,6 +2,7 @@ package dev.reprise.engine.task;
 
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
@@ -67,6 +68,8 @@ public final class KeyedTask implements Task {
   private final RowHandler loop;
   private final TableCopies tables;
   private final ByteWriter movedClockTimers;
+  private final int planVersion;
+  private final @Nullable AlarmQueue alarms;
   private final Schema inputSchema;
   private final Schema keySchema;
   private final boolean timersEmit;
@@ -102,6 +105,8 @@ public final class KeyedTask implements Task {
     this.timersEmit = timersEmit(keyed);
     this.looksUp = dataflow.inputAwaitedBy(start.operator()) != null;
     this.failureIfUnsettled = dataflow.failureIfUnsettled(start.operator());
+    this.planVersion = dataflow.planVersion();
+    this.alarms = planVersion > 0 ? new AlarmQueue(state) : null;
     this.slot = new EventSlot(state, start);
     this.outbox = chain.outbox;
     this.trace = outbox.trace();
@@ -138,7 +143,7 @@ public final class KeyedTask implements Task {
     OwnRecords own = chain.keepsInputApart() ? new OwnRecords(() -> input.read(rows)) : null;
     return switch (own == null ? keyed : own.givenTo(keyed)) {
       case Logic.Processed<?, ?, ?, ?> process when !process.isPlain() ->
-          FieldsLogic.of(process, input, slot, chain, out);
+          FieldsLogic.of(process, input, slot, chain, out, alarms == null ? null : alarms.set);
       case Logic.Processed<?, ?, ?, ?> process ->
           chain.specialized.create(ProcessLogic.class, process, input, slot, outbox, out);
       case Logic.Windowed<?, ?, ?> windowed ->
@@ -341,6 +346,20 @@ public final class KeyedTask implements Task {
   /** Whether the operator has clock timers, and so needs a {@link ClockTimerIndex}. */
   public boolean hasClockTimers() {
     return logic.clockTimers() != null;
+  }
+
+  /**
+   * Whether this script, or an earlier one at that feature level, can have given its keys alarms.
+   */
+  public boolean mayHaveAlarms(int level) {
+    return alarms != null
+        && hasClockTimers()
+        && (planVersion > PlanRule.FIRST || level >= PlanRule.FEATURE_LEVEL);
+  }
+
+  /** Null unless it is a script's. */
+  @Nullable AlarmQueue alarms() {
+    return alarms;
   }
 
   public Bytes movedClockTimers() {

@@ -526,7 +526,8 @@ final class KeyedRun extends TaskRun {
       clockVisits = new ClockVisits(requireNonNull(capture), recorded);
     }
     long upTo = clockVisits.firedUpTo(nextEvent, clock);
-    for (LogEntry.DueKeys due; (due = clockTimers.take(upTo, 1)) != null; ) {
+    long stopped = player().opening.header().stoppedMillis();
+    for (LogEntry.DueKeys due; (due = clockTimers.take(task(), upTo, stopped, 1)) != null; ) {
       // Its turn comes up to a second late. With that clock, a series would lose as much each time.
       Records timer = Event.first(due.keys());
       long set = Objects.requireNonNullElse(setLate.remove(Event.key(timer)), begun);
@@ -691,6 +692,8 @@ final class KeyedRun extends TaskRun {
         held.isEmpty() ? task().recordedWatermark() : requireNonNull(production).watermark();
     LogHeader header = player().opening.header();
     var clock = new RunningClock(header.stoppedMillis());
+    long commitMillis = last.epoch().commitMillis();
+    boolean hasAlarms = task().mayHaveAlarms(header.recordedRules());
     CompletableFuture<List<Run>> runs = state().snapshot(epoch());
     return (clockTimers == null ? runs : clockTimers.snapshot(epoch(), runs))
         .thenApply(it ->
@@ -704,7 +707,10 @@ final class KeyedRun extends TaskRun {
                 0,
                 0,
                 false))
-        .thenApply(it -> clock.noteIn(it, last.epoch().commitMillis(), header.recordedRules()));
+        .thenApply(it ->
+            hasAlarms
+                ? it.withRunningMillis(commitMillis - clock.stoppedMillis())
+                : clock.noteIn(it, commitMillis, header.recordedRules()));
   }
 
   @Override

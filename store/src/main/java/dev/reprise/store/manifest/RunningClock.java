@@ -29,9 +29,13 @@ public record RunningClock(long stoppedMillis) {
     return snapshot.runs().stream().mapToLong(Run::writtenMillis).max().orElse(0);
   }
 
-  /** Whether a snapshot may have state that goes by it. State that expires has a clock timer. */
+  /**
+   * Whether a snapshot may have state that goes by it. State that expires has a clock timer or an
+   * alarm. No run shows alarms, so a task that may have them notes a time itself.
+   */
   public static boolean countsFor(TaskSnapshot snapshot, int level) {
-    return level >= SINCE_LEVEL && snapshot.runs().stream().anyMatch(Run::alarms);
+    return level >= SINCE_LEVEL
+        && (snapshot.runningMillis() != null || snapshot.runs().stream().anyMatch(Run::alarms));
   }
 
   /** Notes the time in a snapshot that was taken by then, if it needs one. */

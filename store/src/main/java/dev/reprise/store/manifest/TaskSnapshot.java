@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param coordinator the state of a source's coordinator, in its first task
  * @param shortRows those that a source has filled up. The first task counts those of its operator's
  *     earlier attempts too
- * @param runningMillis what the {@link RunningClock} said, if the task has clock timers
+ * @param runningMillis what the {@link RunningClock} said, if the task has clock timers or may have
+ *     alarms
  */
 public record TaskSnapshot(
     String operator,
@@ -168,7 +169,7 @@ public record TaskSnapshot(
         runningMillis);
   }
 
-  TaskSnapshot withRunningMillis(long millis) {
+  public TaskSnapshot withRunningMillis(long millis) {
     return new TaskSnapshot(
         operator,
         index,

@@ -84,6 +84,31 @@ final class RandomExpiringQuery {
     }
   }
 
+  /** A query in which each row takes one path, so that one task has its results in one order. */
+  static String chain(long seed) {
+    var random = new Random(seed * 7919);
+    List<String> steps = STEPS.stream().filter(it -> it.split("%s", -1).length == 2).toList();
+    String query =
+        seed % 4 == 0
+            ? "SELECT k, n FROM t QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY p) = 1"
+            : LEAVES.get(random.nextInt(LEAVES.size() - 1));
+    if (seed % 2 == 1 && !query.endsWith("FROM u")) {
+      String join = random.nextBoolean() ? "JOIN" : "FULL JOIN";
+      String left = random.nextBoolean() ? "t" : "(" + query + ")";
+      query = "SELECT a.k, u.n FROM %s a %s u ON a.n = u.k".formatted(left, join);
+    }
+    for (long i = seed % 3; i > 0; i--) {
+      query = steps.get(random.nextInt(steps.size())).formatted("(" + query + ")");
+    }
+    return query;
+  }
+
+  /** A query with a lifetime, by the rules of a plan version. */
+  static SqlScript expiring(String query, int planVersion) {
+    return SqlScript.of(
+        "SET 'reprise.plan-version' = '" + planVersion + "';" + LIFETIME + TABLES + query);
+  }
+
   private String view(int depth) {
     String query =
         depth == 0

@@ -47,6 +47,38 @@ class RandomExpiryTest {
     }
   }
 
+  /** Plan version 1 gives each key a clock timer, and version 2 gives it an alarm. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alarmsRingJustWhenTimersDid(long seed) {
+    String query = RandomExpiringQuery.chain(seed);
+    SqlScript first = RandomExpiringQuery.expiring(query, 1);
+    SqlScript second = RandomExpiringQuery.expiring(query, 2);
+    try (var timed = TestPipeline.of(first).parallelism(1);
+        var alarmed = TestPipeline.of(second).parallelism(1);
+        var upgraded = TestPipeline.of(first).parallelism(1)) {
+      List<TestPipeline> all = List.of(timed, alarmed, upgraded);
+      var random = new Random(seed);
+      var rows = new RecurringRows(random, query);
+      for (int step = 0; step < 90; step++) {
+        rows.sendOne(all);
+        var time = Duration.ofMillis(500L * random.nextInt(random.nextInt(6) == 0 ? 40 : 6));
+        boolean stops = random.nextInt(8) == 0;
+        all.forEach(it -> (stops ? it.stopFor(time) : it.run().advanceClock(time)).run());
+        if (step % 20 == 19) {
+          upgraded.upgrade(step % 40 == 19 ? second : first);
+        }
+        assertThat(List.of(alarmed.lines("result"), upgraded.lines("result")))
+            .as("step %d of %s", step, query)
+            .containsOnly(timed.lines("result"));
+      }
+      for (TestPipeline test : all) {
+        long events = test.advanceClock(Duration.ofSeconds(2 * LIFETIME_SECONDS)).events();
+        assertThat(test.finish().events()).as("keys were left for the end").isEqualTo(events);
+      }
+    }
+  }
+
   /** Until the clock has moved by an eighth of the lifetime, no row is renewed again. */
   private static void checkThatRepeatsCostLittle(
       RecurringRows rows, TestPipeline expiring, TestPipeline lasting) {
@@ -125,6 +157,13 @@ class RandomExpiryTest {
         tests.forEach(it -> send(it, row, false));
         return second + LIFETIME_SECONDS - 1 - random.nextInt(2) * random.nextInt(15);
       });
+    }
+
+    /** Sends a row that may never come again. */
+    void sendOne(List<TestPipeline> tests) {
+      var row =
+          new Row(tables.get(random.nextInt(tables.size())), random.nextInt(3), random.nextInt(3));
+      tests.forEach(it -> send(it, row, false));
     }
 
     /** Leaves out the change stream, whose own rows never expire, and so have no deadline. */

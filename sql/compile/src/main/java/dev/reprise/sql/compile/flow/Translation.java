@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.flow;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.ExpressionCode;
 import dev.reprise.sql.compile.code.JavaSource;
@@ -113,7 +114,8 @@ public interface Translation {
 
   /** The code of the script's {@code StateTtl}. */
   default String ttl() {
-    return "new StateTtl(" + settings().stateTtl().toMillis() + "L)";
+    String ttl = "new StateTtl(" + settings().stateTtl().toMillis() + "L)";
+    return settings().follows(PlanRule.EXPIRY_BY_ALARMS) ? ttl + ".withAlarms()" : ttl;
   }
 
   /** How long that keeps state, in words for EXPLAIN. */

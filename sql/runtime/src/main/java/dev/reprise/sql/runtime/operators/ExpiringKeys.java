@@ -7,6 +7,7 @@ import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.ListState;
 import dev.reprise.api.MapState;
 import dev.reprise.api.StateField;
+import dev.reprise.api.internal.KeyAlarm;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.Dates;
 import java.util.HashMap;
@@ -29,8 +30,8 @@ final class ExpiringKeys<K, I, T, S, O, D> {
 
   private final Incoming<K, I, T> input;
   private final Outgoing<O, D> output;
-  private final StateTtl ttl;
   private final KeyedFlow.OnRecord<T, S, O> onRow;
+  private StateTtl ttl;
   private KeyedFlow<K, I> records;
   private List<? extends StateField<?>> fields = List.of();
   private BiPredicate<T, KeyState<S>> holds = (_, _) -> true;
@@ -81,6 +82,7 @@ final class ExpiringKeys<K, I, T, S, O, D> {
   /** Adds a timer of event time, which does not expire. */
   ExpiringKeys<K, I, T, S, O, D> onTimer(KeyedFlow.OnTimer<K, S, O> function) {
     onTimer = function;
+    ttl = ttl.withoutAlarms();
     return this;
   }
 
@@ -107,6 +109,9 @@ final class ExpiringKeys<K, I, T, S, O, D> {
     Dates dates = ttl.dates(given, now);
     S before = state.get();
     Term held = term(state);
+    if (held != null && !ttl.byAlarms() && StateTtl.alarm(state) != KeyAlarm.NEVER) {
+      keepTerm(held, state); // It has had an upgrade, and may now need its wake time.
+    }
     if (held != null && input.dated() && !dates.renews() && held.deadline <= dates.written()) {
       erase(state);
       before = null;
@@ -134,6 +139,10 @@ final class ExpiringKeys<K, I, T, S, O, D> {
   @SuppressWarnings("ReferenceEquality") // Setting an equal value renews it too.
   private void wake(K key, KeyState<S> state, Emitter<D> out) {
     long now = StateTtl.now(state);
+    if (StateTtl.alarm(state) != KeyAlarm.NEVER) { // It is ringing, and is never early.
+      erase(state);
+      return;
+    }
     if (onTimer != null && state.get(StateTtl.TIMER).firing() == null) {
       Term held = term(state);
       var change = new Change(held, next(held, ttl.dates(null, now), now), now, out);
@@ -150,20 +159,29 @@ final class ExpiringKeys<K, I, T, S, O, D> {
       state.get(TERM).add(held);
     }
     if (held.erasure > StateTtl.dueUpTo(state)) {
-      StateTtl.wakeAt(state, held.erasure);
+      ttl.wakeAt(state, held.erasure);
     } else {
       erase(state);
     }
   }
 
-  /** Up to release 0.6.0, a key had only its timer. */
+  /**
+   * A key stores no term if its alarm tells all of it. Up to release 0.6.0, it had only its timer.
+   */
   private @Nullable Term term(KeyState<S> state) {
     if (state.get() == null) {
       return null;
     }
     Term stored = state.get(TERM).first();
-    Long due = stored == null ? state.get(StateTtl.TIMER).timeOf(true) : null;
-    return due == null ? stored : carried(due);
+    if (stored != null) {
+      return stored;
+    }
+    long alarm = StateTtl.alarm(state);
+    if (alarm != KeyAlarm.NEVER) {
+      return new Term(alarm, alarm);
+    }
+    Long due = state.get(StateTtl.TIMER).timeOf(true);
+    return due == null ? null : carried(due);
   }
 
   private Term carried(long timerMillis) {
@@ -193,9 +211,17 @@ final class ExpiringKeys<K, I, T, S, O, D> {
     }
   }
 
+  private void keepTerm(Term term, KeyState<S> state) {
+    state.get(TERM).clear();
+    if (!ttl.byAlarms() || term.deadline != term.erasure) {
+      state.get(TERM).add(term);
+    }
+    ttl.wakeAt(state, term.erasure);
+  }
+
   private static void forgetTerm(KeyState<?> state) {
     state.get(TERM).clear();
-    state.get(StateTtl.TIMER).clear();
+    StateTtl.cancelWake(state);
   }
 
   /** Dates the results of one event. A retraction has the deadline that its row was given. */
@@ -234,9 +260,7 @@ final class ExpiringKeys<K, I, T, S, O, D> {
       if (state.get() == null) {
         forgetTerm(state);
       } else if (!next.equals(held)) {
-        state.get(TERM).clear();
-        state.get(TERM).add(next);
-        StateTtl.wakeAt(state, next.erasure);
+        keepTerm(next, state);
       }
     }
 

@@ -11,6 +11,9 @@ final class NodeAbilities {
   /** Release 0.6.0 does not know how long a pipeline was stopped. */
   static final boolean KNOWS_STOPS = has("stoppedMillis");
 
+  /** Release 0.6.0 has only clock timers. */
+  static final boolean HAS_ALARMS = has("setAlarm");
+
   private NodeAbilities() {}
 
   private static boolean has(String method) {

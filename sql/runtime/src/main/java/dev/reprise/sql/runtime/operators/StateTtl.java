@@ -5,6 +5,7 @@ import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
+import dev.reprise.api.internal.KeyAlarm;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.Dates;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param millis how long state lasts after it was last written, or 0 for ever
  * @param step what deadlines are rounded up to, so that a busy key seldom moves its own
+ * @param byAlarms whether a key is woken by its {@link KeyAlarm}, and not by a clock timer
  */
-public record StateTtl(long millis, long step) {
+public record StateTtl(long millis, long step, boolean byAlarms) {
   public static final StateTtl NONE = new StateTtl(0);
 
   /** A row is renewed at most so often in a lifetime. */
@@ -39,7 +41,17 @@ public record StateTtl(long millis, long step) {
 
   /** Deadlines that stay within one operator are rounded up by a second at most. */
   public StateTtl(long millis) {
-    this(millis, Math.clamp(millis / 16, 1, 1000));
+    this(millis, Math.clamp(millis / 16, 1, 1000), false);
+  }
+
+  /** The same lifetime, for a script whose plan version has alarms. */
+  public StateTtl withAlarms() {
+    return new StateTtl(millis, step, true);
+  }
+
+  /** An alarm is kept as its key's wake time, so it is not for an operator that needs that. */
+  StateTtl withoutAlarms() {
+    return new StateTtl(millis, step, false);
   }
 
   boolean expires() {
@@ -48,7 +60,7 @@ public record StateTtl(long millis, long step) {
 
   /** The lifetime for an operator that takes or gives dates, if it does. */
   StateTtl dated(boolean dated) {
-    return dated ? new StateTtl(millis, Math.max(1, millis / RENEWALS)) : this;
+    return dated ? new StateTtl(millis, Math.max(1, millis / RENEWALS), byAlarms) : this;
   }
 
   /** The time by expiry's clock, which leaves out stops. Timers go by the wall clock. */
@@ -76,9 +88,26 @@ public record StateTtl(long millis, long step) {
     return Math.max(deadline, deadline(now)) + step;
   }
 
-  /** Has the key's timer fire at a time of expiry's clock, or earlier if there is a stop. */
-  static void wakeAt(KeyState<?> state, long time) {
-    state.get(TIMER).set(true, time + stoppedMillis(state));
+  /** Has the key woken at a time of expiry's clock. A timer comes earlier if there is a stop. */
+  void wakeAt(KeyState<?> state, long time) {
+    if (byAlarms) {
+      state.get(TIMER).clear();
+      Scripted.setAlarm(state, time);
+    } else {
+      state.get(TIMER).set(true, time + stoppedMillis(state));
+    }
+  }
+
+  static void cancelWake(KeyState<?> state) {
+    state.get(TIMER).clear();
+    if (NodeAbilities.HAS_ALARMS) {
+      Scripted.setAlarm(state, KeyAlarm.NEVER);
+    }
+  }
+
+  /** The time of the key's alarm, or {@link KeyAlarm#NEVER}. */
+  static long alarm(KeyState<?> state) {
+    return NodeAbilities.HAS_ALARMS ? Scripted.alarmMillis(state) : KeyAlarm.NEVER;
   }
 
   /** The time up to which the timer that is firing erases state. */
@@ -107,7 +136,7 @@ public record StateTtl(long millis, long step) {
               // An upgrade may have shortened the time since the timer was set.
               Long due = state.get(TIMER).timeOf(true);
               long deadline = deadline(now(state));
-              if (due == null || deadline + stoppedMillis(state) < due) {
+              if (deadline < (due == null ? alarm(state) : due - stoppedMillis(state))) {
                 wakeAt(state, deadline);
               }
             },
