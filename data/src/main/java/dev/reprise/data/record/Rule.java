@@ -84,6 +84,9 @@ public enum Rule {
   TABLE_WAIT(7),
   /** A key's visit may stop among its timers, and a barrier may pass the records that wait. */
   HELD_RECORDS(7),
+  /** A side's only record stays in an interval join until the key is swept for the other side. */
+  LONE_RECORDS(7),
+
   /** More records are proved unchanged, so fewer are made again and found not to repeat. */
   WIDER_WITNESS(7);
 

@@ -80,6 +80,10 @@ public final class EventSlot {
     return start.follows(rule);
   }
 
+  boolean storesBy(Rule rule) {
+    return start.storesBy(rule);
+  }
+
   /** Takes a watermark of the input, which may be an {@link EndOfInput}. */
   public void raiseWatermark(long to) {
     if (!keepsLast || !EndOfInput.is(to)) {

@@ -3,8 +3,8 @@ package dev.reprise.engine.operator;
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.api.Window;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Joined;
-import dev.reprise.state.collection.TimeOrderedView;
 
 /** Pairs records whose times are within an interval of each other, at the later of the two. */
 final class IntervalJoin<A, B, R> extends JoinLogic<A, B, R> {
@@ -18,6 +18,7 @@ final class IntervalJoin<A, B, R> extends JoinLogic<A, B, R> {
   private final long leftKept;
   private final long rightKept;
   private final long sweepStep;
+  private final boolean loneRecordsStay;
 
   IntervalJoin(Joined<?, A, B, R> join, Joined.Interval interval, Setting setting) {
     super(join, setting);
@@ -27,13 +28,16 @@ final class IntervalJoin<A, B, R> extends JoinLogic<A, B, R> {
     // An outer join must still have a right record when the last left one that it fits goes.
     this.rightKept = Math.max(0, (outer ? leftKept : lateness) - lower);
     this.sweepStep = Math.max(leftKept, rightKept) / SWEEPS + 1;
+    this.loneRecordsStay = slot.storesBy(Rule.LONE_RECORDS);
   }
 
   @Override
   void arrive(boolean onLeft, long time) {
     if (time + lateness <= slot.watermark) {
       late(time);
-    } else if (onLeft) {
+      return;
+    }
+    if (onLeft) {
       rights.scan(
           time + lower,
           time + upper,
@@ -45,6 +49,9 @@ final class IntervalJoin<A, B, R> extends JoinLogic<A, B, R> {
           time - lower,
           (itsTime, partner) -> pair(partner, interval(itsTime), Math.max(time, itsTime)));
       keep(time, sweep(time + rightKept));
+    }
+    if (loneRecordsStay && lefts.tree.size() > 0 && rights.tree.size() > 0) {
+      slot.wake = nextSweep();
     }
   }
 
@@ -60,17 +67,23 @@ final class IntervalJoin<A, B, R> extends JoinLogic<A, B, R> {
             }
           });
     }
-    long firstLeft = firstAfter(now - leftKept, lefts);
-    long firstRight = firstAfter(now - rightKept, rights);
-    return Math.min(
-        firstLeft == NO_WAKE ? NO_WAKE : leftGoes(firstLeft),
-        firstRight == NO_WAKE ? NO_WAKE : sweep(firstRight + rightKept));
+    lefts.tree.expire(now - leftKept);
+    rights.tree.expire(now - rightKept);
+    return nextSweep();
   }
 
-  /** Drops a side's records up to a time, and returns the time of the first that is left. */
-  private static long firstAfter(long time, TimeOrderedView side) {
-    side.tree.expire(time);
-    return side.tree.earliestTime();
+  /**
+   * Most keys have one record on each side. Sweeping those together spares an event, and with large
+   * state a read and a write of the key. A record that stays too long could pair only with a late
+   * one.
+   */
+  private long nextSweep() {
+    long left = lefts.tree.size() == 0 ? NO_WAKE : leftGoes(lefts.tree.earliestTime());
+    long right = rights.tree.size() == 0 ? NO_WAKE : sweep(rights.tree.earliestTime() + rightKept);
+    long later = Math.max(left, right);
+    boolean firstIsLone =
+        left <= right ? !outer && lefts.tree.size() == 1 : rights.tree.size() == 1;
+    return loneRecordsStay && firstIsLone && later != NO_WAKE ? later : Math.min(left, right);
   }
 
   private long leftGoes(long time) {

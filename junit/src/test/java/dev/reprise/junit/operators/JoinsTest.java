@@ -1,6 +1,7 @@
 package dev.reprise.junit.operators;
 
 import static dev.reprise.junit.operators.Script.sorted;
+import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Window;
 import dev.reprise.api.Windows;
+import dev.reprise.junit.TestPipeline;
 import dev.reprise.junit.operators.Script.Event;
 import dev.reprise.junit.operators.Script.Sent;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 @Tag("slow")
@@ -109,6 +112,23 @@ class JoinsTest {
         a -> List.of(new Window(a.time() + lower, a.time() + upper + 1)),
         (sent, _) -> !late.test(sent),
         late);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 1", "2, 1, 1"})
+  void aLoneRecordIsSweptWithItsPartnerButMoreGoOnTime(int rights, int early, int later) {
+    try (var test =
+        TestPipeline.of(() -> joining((a, b) -> a.join(b, ZERO, ofMillis(1000)), 0, false))) {
+      test.send("a", new Event(0, "k", 1));
+      for (int i = 0; i < rights; i++) {
+        test.send("b", new Event(i, "k", 2));
+      }
+      long sent = test.run().events();
+      long half = test.advanceWatermark("a", 500).advanceWatermark("b", 500).events();
+      long all = test.advanceWatermark("a", 1300).advanceWatermark("b", 1300).events();
+      assertThat(List.of(half - sent, all - half)).containsExactly((long) early, (long) later);
+      assertThat(test.finish().events()).as("something was left").isEqualTo(all);
+    }
   }
 
   @ParameterizedTest
