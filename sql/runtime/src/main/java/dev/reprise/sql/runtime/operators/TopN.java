@@ -9,6 +9,7 @@ import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
 import dev.reprise.sql.runtime.RowKind;
+import dev.reprise.sql.runtime.ScriptRow;
 import dev.reprise.sql.runtime.SortKey;
 import dev.reprise.sql.runtime.Sorting;
 import dev.reprise.sql.runtime.Weighted;
@@ -104,9 +105,12 @@ public record TopN<T>(
         (moved, size, entered, left, inserted, out) -> {
           List<T> now = new ArrayList<>();
           moved.forEach(entry -> now.add(entry.getValue()));
-          // Each is read anew, since the result's function may change it.
-          List<T> before = new ArrayList<>();
-          moved.forEach(entry -> before.add(entry.getValue()));
+          List<T> before = new ArrayList<>(now.size() + 1);
+          if (ScriptRow.class.isAssignableFrom(type)) {
+            before.addAll(now);
+          } else { // Each is read anew, since a pipeline's own function may change it.
+            moved.forEach(entry -> before.add(entry.getValue()));
+          }
           if (entered != null) {
             before.remove(inserted ? 0 : before.size() - 1);
           }
