@@ -86,7 +86,7 @@ final class ScalarRanks {
         case DOUBLE -> avro.writeFixedLong(sortable(Long.reverseBytes(key.readFixedLong() ^ ZERO)));
         case UUID -> flipSigns(key, avro);
         case STRING, MONTH_DAY -> Scalars.writeString(readString(key), avro);
-        case BYTES -> Scalars.writeBytes(readBytes(key), avro);
+        case BYTES -> unrankBytes(key, avro);
         case DECIMAL -> Decimals.write(readDecimal(key, scales), avro);
         case BIG_INTEGER -> Decimals.write(withScale(readDecimal(key, null), 0), avro);
         case OFFSET_DATE_TIME -> {
@@ -188,12 +188,23 @@ final class ScalarRanks {
     out.writeByte(0);
   }
 
-  private static byte[] readBytes(ByteReader key) {
-    var bytes = new ByteWriter();
-    for (int next = key.readByte(); next != 0; next = key.readByte()) {
-      bytes.writeByte(next == 1 ? key.readByte() - 1 : next);
+  private static void unrankBytes(ByteReader key, ByteWriter avro) {
+    int from = key.position();
+    int length = 0;
+    for (int next = key.readByte(); next != 0; next = key.readByte(), length++) {
+      if (next == 1) {
+        key.readByte();
+      }
     }
-    return bytes.toArray();
+    avro.writeZigzag(length);
+    byte[] rank = key.array();
+    byte[] to = avro.reserve(length);
+    int end = avro.size() + length;
+    for (int at = avro.size(); at < end; at++) {
+      byte next = rank[from++];
+      to[at] = next == 1 ? (byte) (rank[from++] - 1) : next;
+    }
+    avro.size(end);
   }
 
   private static void writeDecimal(BigDecimal number, ByteWriter out, @Nullable ByteWriter scales) {

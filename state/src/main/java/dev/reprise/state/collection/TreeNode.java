@@ -146,6 +146,16 @@ final class TreeNode {
   }
 
   private void readLongEntry() {
+    int head = Unchecked.getInt(node.array(), start);
+    if (packed && (head & 0x80008080) == 0x80) { // Two bytes of length, and a short key.
+      shared = head >>> 16 & 0xFF;
+      suffixStart = start + 4;
+      timeStart = suffixEnd = suffixStart + (head >>> 24);
+      end = start + 2 + (head & 0x7F | (head & 0x7F00) >>> 1);
+      if (timeStart < end && end <= node.length()) {
+        return;
+      }
+    }
     ByteReader in = reader(start, node.length());
     if (packed) {
       in.reset(in.array(), in.skip(in.readVarint()), in.position());
