@@ -657,7 +657,7 @@ final class ModelTasks implements NodeShare {
     node.room.add(unsent);
   }
 
-  private void crash() {
+  void crash() {
     failed = true;
     var group = new Group();
     StoredObject evidence = upload(name(Kind.CRASH), RUN, group);

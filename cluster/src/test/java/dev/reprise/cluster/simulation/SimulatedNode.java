@@ -51,6 +51,9 @@ final class SimulatedNode extends Host implements Environment {
   /** Whether state and output leave the store no time for this node's logs. */
   boolean logsStuck;
 
+  /** The last that it deployed. */
+  ModelTasks tasks;
+
   Illness illness = Illness.NONE;
 
   /** How many uploads share this node's link, each taking its part of it. */
@@ -304,7 +307,8 @@ final class SimulatedNode extends Host implements Environment {
           } else if (illness == Illness.FULL_DISK) {
             failed.accept(new IOException("no space left on device"));
           } else {
-            ready.accept(new ModelTasks(this, assignment, nodes, places, reports));
+            tasks = new ModelTasks(this, assignment, nodes, places, reports);
+            ready.accept(tasks);
           }
         });
   }

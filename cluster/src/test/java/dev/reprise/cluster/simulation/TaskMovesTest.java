@@ -3,6 +3,7 @@ package dev.reprise.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.runtime.Report;
@@ -13,7 +14,9 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.MoveCounts;
 import dev.reprise.store.manifest.Retention;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -337,6 +340,38 @@ class TaskMovesTest {
 
     assertThat(rig.time.now() - asked).isLessThan(ModelTable.INTERVAL.toMillis() / 3);
     assertThat(rig.world.ledger("p").history().attempt()).isOne();
+  }
+
+  @Test
+  void aTaskThatFailsBetweenTwoLeadersIsReportedToTheSecond() {
+    var stage = new Stage(1, INPUT_MILLIS);
+    stage.moveUntil(Step.RESIGN, true, () -> stage.bystander.tasks.crash());
+
+    assertThat(stage.rig.timeUntil(() -> !stage.history().crashes().isEmpty())).isLessThan(2_000);
+    stage.finish();
+  }
+
+  @Test
+  void aNodeThatMissedItsStopCanJoinAgain() {
+    var stage = new Stage(1, 2 * INPUT_MILLIS);
+    Set<Member> unstopped = new HashSet<>();
+    Set<Member> back = new HashSet<>();
+    stage.world.restlessMillis = 1;
+    stage.world.intercepts =
+        sent -> {
+          if (sent.message() instanceof ControlMessage.Stop) {
+            unstopped.add(sent.to());
+            return true;
+          } else if (Step.DEPLOY.begins.test(sent.message()) && unstopped.contains(sent.to())) {
+            back.add(sent.to());
+          }
+          return false;
+        };
+    stage.finish();
+
+    assertThat(back).isNotEmpty();
+    assertThat(stage.history().attempt()).isOne();
+    assertThat(stage.gaps()).isEmpty();
   }
 
   @Test
