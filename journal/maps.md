@@ -97,3 +97,19 @@ These were not built:
 - **A busy key's timers** cost four searches each, in two orders. A set whose ids are its times needs only one order.
 - **Joins and deduplication** spend their time on making a key, queueing its timer and removing it, with no step over a tenth. Dropping whole pages of expired keys would need expiry that is no event.
 - **Leaves that have become nearly empty** are not merged, and a plain tree is packed only once it has been empty.
+
+## The roofline again
+
+One task ran topn's function on 1,000 keys, with tracing on. The three ran at the same time on a busy machine, and these are the medians of their warm passes.
+
+| The map is | ns an event |
+|---|---|
+| Left out, though its keys are still made | 440 |
+| A `HashMap` on the heap, with no encoding, hashing or snapshot | 1,380 |
+| A tree | 2,670 |
+
+So Flink's own kind of map would save about 1,300 of the 9,330 ns that release 0.6.0 takes for topn, and a map that cost nothing would save 2,200. Alone, these would bring topn from 0.6 times Flink to 0.7 and 0.8.
+The profile is flat. Searching nodes is 20% of the task, waiting for leaves 9%, and hashing 7%.
+
+- [Encoding a key once for a get and a put, with two smaller savings,](paths/fewer-steps-in-a-map.patch) gained nothing: 3,250 and 3,230 ns against 3,300 and 3,240.
+- A hash table for each busy map gained 1.17 for the whole pipeline as a prototype. It was not taken further. Between barriers, its entries are outside the key's cells, which crash bundles, drafts, trials and the test kit all read.
