@@ -28,6 +28,8 @@ This is `bench/large/once.py pipeline=sql memory=32 times=10 retention=2s`, once
 These runs are short, and warming up is a large part of them. SQL is now as dear as Java, and what is left against Flink's 62 bytes is a run's timer, which repeats its key.
 An alarm then came to call the timer function, so that a join can sweep by it too. A join of 3M rows with 1M that fits in memory took 61 s against 69, in one run of the whole `sql` command.
 
+No key expires in that benchmark. So one node with 32 MiB also took 20,000 new keys a second, with a lifetime of 15 s. Once warm, it used 32 µs an event by plan version 1, and 18 by version 2. Both gave every row, and the second's captures audited as identical.
+
 **What went wrong.**
 
 - The leader knew that a snapshot needed the time of its clock by the index's runs. With alarms there are none, so a stop would have aged the state. No test failed, since the test kit sets that clock itself. It was found by reading the page on formats. A task that may have alarms now notes a time itself, and `RunningClockTest` has the case.
