@@ -48,8 +48,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each priority has a lane with slots of its own, so a checkpoint never queues behind a capture.
  * Compaction and capture start nothing while a checkpoint is under way, unless that is small and
- * not overdue. {@link Congestion} sets the width of capture's lane, and {@link LogAllowance} its
- * bytes.
+ * not overdue. Compaction also goes beside prompt ones that no commit waits for. {@link Congestion}
+ * sets the width of capture's lane, and {@link LogAllowance} its bytes.
  *
  * <p>Other nodes share the store too, and a node can't see their checkpoints. So while its own are
  * slow, a pipeline's captures wait from each barrier until its commit, and use only the time that
@@ -61,7 +61,8 @@ import org.slf4j.LoggerFactory;
 public final class UploadQueue implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UploadQueue.class);
   private static final int CHECKPOINT_SLOTS = 16;
-  private static final int COMPACTION_SLOTS = 2;
+  private static final int COMPACTION_SLOTS = 8;
+  private static final int LEAST_COMPACTION_SLOTS = 2;
   private static final long CONTENDED_NANOS = SECONDS.toNanos(10);
   private static final long FULL_NANOS = SECONDS.toNanos(1);
   private static final long WARNING_NANOS = SECONDS.toNanos(10);
@@ -406,9 +407,13 @@ public final class UploadQueue implements AutoCloseable {
     if (capturesUrgent.getAsBoolean()) {
       start(lane(CAPTURE), Congestion.MOST_CAPTURES, _ -> true);
     }
-    if (lane(CHECKPOINT).runningBytes() < Congestion.SMALL_BYTES
-        && !overdue(lane(CHECKPOINT), now)) {
-      start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
+    boolean prompt = !overdue(lane(CHECKPOINT), now);
+    boolean small = lane(CHECKPOINT).runningBytes() < Congestion.SMALL_BYTES;
+    // Tasks that spill write state all the time, and would in the end wait for starved merges.
+    if (prompt && (small || committing.isEmpty())) {
+      start(lane(COMPACTION), isContended() ? LEAST_COMPACTION_SLOTS : COMPACTION_SLOTS, _ -> true);
+    }
+    if (prompt && small) {
       if (!congestion.holdsCaptures(now) && (probedBy == null || now - probedBy > 0)) {
         allowance.waiting(lane(CAPTURE).waiting.stream().mapToLong(it -> it.bytes).sum());
         start(

@@ -2,6 +2,7 @@ package dev.reprise.store.upload;
 
 import static dev.reprise.store.upload.Uploads.Priority.CAPTURE;
 import static dev.reprise.store.upload.Uploads.Priority.CHECKPOINT;
+import static dev.reprise.store.upload.Uploads.Priority.COMPACTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +82,22 @@ class UploadQueueTest {
     var result = put(CHECKPOINT, "state");
     writes.take().fail(new IllegalStateException());
     assertThatThrownBy(result::get).hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void mergesGoBesideSpillsButWaitForACommit() throws Exception {
+    int large = 4 << 20;
+    var _ = session.put(CHECKPOINT, "spill", ByteBuffer.allocate(large));
+    var _ = session.put(COMPACTION, "merged", ByteBuffer.allocate(BLOCK));
+    assertThat(queue.bytesUnderWay(large)).isEqualTo(large + BLOCK);
+    session.barrier();
+    var _ = session.put(COMPACTION, "later", ByteBuffer.allocate(BLOCK));
+    assertThat(queue.bytesUnderWay(large)).isEqualTo(large + BLOCK);
+    session.committed();
+    assertThat(queue.bytesUnderWay(large)).isEqualTo(large + 2 * BLOCK);
+    for (int i = 0; i < 3; i++) {
+      writes.take().land();
+    }
   }
 
   @Test
