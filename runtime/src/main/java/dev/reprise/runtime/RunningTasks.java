@@ -243,8 +243,13 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   @Override
   public List<OperatorGauge> gauges() {
-    return OperatorGauge.byOperator(
-        runners.stream().filter(TaskRunner::hasOutset).map(TaskRunner::gauge));
+    List<OperatorGauge> gauges =
+        OperatorGauge.byOperator(
+            runners.stream().filter(TaskRunner::hasOutset).map(TaskRunner::gauge));
+    if (!isRehearsal() && gauges.stream().anyMatch(OperatorGauge::behind)) {
+      worker.state.noteBehind();
+    }
+    return gauges;
   }
 
   @Override

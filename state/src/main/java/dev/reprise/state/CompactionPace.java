@@ -14,20 +14,43 @@ final class CompactionPace {
   private static final int MOST_RUNS_SAVED = 256;
   private static final int MANY_LAYERS = CompactionPolicy.STALL_LAYERS - 8;
 
+  /** A pipeline is taken to be behind for this long after that was last said. */
+  private static final long BEHIND_NANOS = 2_000_000_000;
+
+  /** One that is behind for longer is not recovering, and layers that pile up would slow it. */
+  private static final long LONGEST_PAUSE_NANOS = 30_000_000_000L;
+
   private final int cores;
   private final long runBytes;
   private long earnedBytes;
   private long paidUntil;
+  private long behindSince;
+  private long behindUntil;
 
   CompactionPace(int cores, long runBytes, long now) {
     this.cores = cores;
     this.runBytes = runBytes;
     paidUntil = now;
+    behindUntil = now;
   }
 
   /** Whether a task with so many layers beside its oldest merge's must not wait at all. */
   static boolean isUrgent(int layers) {
     return layers >= MANY_LAYERS;
+  }
+
+  synchronized void noteBehind(long now) {
+    behindSince = isBehind(now) ? behindSince : now;
+    behindUntil = now + BEHIND_NANOS;
+  }
+
+  synchronized boolean isBehind(long now) {
+    return now - behindUntil < 0;
+  }
+
+  /** Whether long merges that are not urgent should stop, so that a pipeline can catch up. */
+  synchronized boolean isPaused(long now) {
+    return isBehind(now) && now - behindSince < LONGEST_PAUSE_NANOS;
   }
 
   synchronized void flushed(long bytes) {

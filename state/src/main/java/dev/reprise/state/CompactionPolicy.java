@@ -28,7 +28,7 @@ final class CompactionPolicy {
   /** Layers that come to less are merged whatever their sizes. Captures keep each such merge. */
   private static final long SMALL_BYTES = 16 * 1024;
 
-  /** State that is not in memory is merged whole once it is this many times what is live. */
+  /** State that is kept tight is merged whole once it is this many times what is live. */
   private static final double MOST_TIMES_LIVE = 1.4;
 
   /** Such state is sampled whenever flushes have added one part in this many. */
@@ -45,7 +45,7 @@ final class CompactionPolicy {
   /** What a full merge was last found to leave, without being done. */
   private long liveBytes;
 
-  private boolean spilled;
+  private boolean tight;
   private long flushedSinceSample;
   private long sampledAtMillis;
 
@@ -72,13 +72,13 @@ final class CompactionPolicy {
     return layers.stream().mapToLong(Layer::bytes).sum();
   }
 
-  /** Says whether the state is too large for memory, so that its dead versions may fill a disk. */
-  void setSpilled(boolean now) {
-    spilled = now;
+  /** Says whether dead versions must be few, as they must where they could fill a disk. */
+  void setTight(boolean now) {
+    tight = now;
   }
 
   private boolean isKeptTight(List<Layer> layers) {
-    return spilled && sum(layers) >= LEAST_SAMPLED_BYTES;
+    return tight && sum(layers) >= LEAST_SAMPLED_BYTES;
   }
 
   void flushed(long bytes) {

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,7 +116,6 @@ final class LayerStack {
   synchronized void setLookedUp(boolean now) {
     boolean begins = now && !lookedUp;
     lookedUp = now;
-    policy.setSpilled(now);
     if (begins) {
       preloadLater(view.layers.runs());
     }
@@ -252,6 +252,7 @@ final class LayerStack {
             layers.stream()
                 .takeWhile(layer -> running.stream().noneMatch(it -> it.held.contains(layer)))
                 .count();
+    policy.setTight(lookedUp && !engine.mayKeepGarbage());
     int count = policy.choose(layers, free, engine.clock.millis());
     return count > 0 && !open.isClosed() && !hasUnnamedPiece
         ? new Layers(layers.subList(0, count))
@@ -343,6 +344,12 @@ final class LayerStack {
           } else {
             writeRunAndRest(writer, pace);
           }
+          if (pace != null
+              && writer.count() >= UNPACED_RUNS
+              && writer.hasMore()
+              && order.place() == null) {
+            rest(() -> pace.isPaused(System.nanoTime()) ? LOOK_NANOS : 0);
+          }
         }
         install(List.of(), writer.durable().join());
       } catch (IOException | RuntimeException e) {
@@ -372,11 +379,16 @@ final class LayerStack {
       long usedBefore = threads.getCurrentThreadCpuTime();
       writeRun(writer);
       long used = threads.getCurrentThreadCpuTime() - usedBefore;
+      long until = pace.charge(begunAt, used);
+      rest(() -> until - System.nanoTime());
+    }
+
+    /** Waits until no time is left, or the task has too many layers for that. */
+    private void rest(LongSupplier nanosLeft) throws InterruptedIOException {
       synchronized (LayerStack.this) {
-        long until = pace.charge(begunAt, used);
-        while (until - System.nanoTime() > 0 && !open.isClosed() && !isUrgent()) {
+        for (long left; (left = nanosLeft.getAsLong()) > 0 && !open.isClosed() && !isUrgent(); ) {
           try {
-            NANOSECONDS.timedWait(LayerStack.this, Math.min(LOOK_NANOS, until - System.nanoTime()));
+            NANOSECONDS.timedWait(LayerStack.this, Math.min(LOOK_NANOS, left));
           } catch (InterruptedException _) {
             throw new InterruptedIOException("the node is stopping");
           }

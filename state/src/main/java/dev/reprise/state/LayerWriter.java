@@ -154,6 +154,10 @@ final class LayerWriter {
         .thenApply(_ -> new Layer(runs));
   }
 
+  boolean hasMore() {
+    return more;
+  }
+
   /** The runs so far. */
   int count() {
     return runs.size();

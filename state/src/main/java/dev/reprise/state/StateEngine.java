@@ -123,6 +123,20 @@ public final class StateEngine implements AutoCloseable {
     pace = new CompactionPace(CORES, runBytes, System.nanoTime());
   }
 
+  /** Says that a pipeline here is behind its input now, so that long merges give way to it. */
+  public void noteBehind() {
+    CompactionPace known = pace;
+    if (known != null) {
+      known.noteBehind(System.nanoTime());
+    }
+  }
+
+  /** Whether dead versions may stay for now: a pipeline needs the cores, and the disk has room. */
+  boolean mayKeepGarbage() {
+    CompactionPace known = pace;
+    return known != null && known.isBehind(System.nanoTime()) && diskUsed() < 0.5;
+  }
+
   /** Where runs are read from. */
   public Store store() {
     return store;

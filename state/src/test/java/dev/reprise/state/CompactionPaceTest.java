@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.Collections;
 import java.util.PriorityQueue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,5 +26,21 @@ class CompactionPaceTest {
       ready.add(Math.max(now + RUN_NANOS, pace.spendEarned() ? 0 : pace.charge(now, RUN_NANOS)));
     }
     assertThat((double) RUNS * RUN_NANOS / now / CORES).isCloseTo(share, within(0.01));
+  }
+
+  @Test
+  void mergesPauseWhileAPipelineCatchesUpButNotForOneThatStaysBehind() {
+    long second = 1_000_000_000;
+    var pace = new CompactionPace(4, 1000, 0);
+    assertThat(pace.isPaused(0)).isFalse();
+    for (long now = 0; now <= 60 * second; now += second) {
+      pace.noteBehind(now);
+      assertThat(pace.isPaused(now)).isEqualTo(now < 30 * second);
+    }
+    assertThat(pace.isBehind(61 * second)).isTrue();
+    assertThat(pace.isBehind(63 * second)).isFalse();
+    pace.noteBehind(70 * second);
+    assertThat(pace.isPaused(71 * second)).isTrue();
+    assertThat(pace.isPaused(73 * second)).isFalse();
   }
 }

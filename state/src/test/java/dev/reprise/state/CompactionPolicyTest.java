@@ -61,7 +61,7 @@ class CompactionPolicyTest {
   void stateThatIsNotInMemorySettlesWithinHalfAsMuchAgainAsIsLive() {
     policy.flushed(LARGE);
     assertThat(merged(3, LARGE, LARGE, 0)).isZero();
-    policy.setSpilled(true);
+    policy.setTight(true);
     assertThat(merged(3, LARGE, 5 * LARGE / 2, 0)).isZero();
     policy.flushed(100); // Removals take little room.
     assertThat(merged(3, LARGE, 2 * LARGE, 1_000)).isZero();
