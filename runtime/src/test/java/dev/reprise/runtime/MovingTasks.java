@@ -121,7 +121,6 @@ public final class MovingTasks implements Deployment {
   /** Runs on the leader's thread once an epoch has committed, before moved tasks are told. */
   public volatile Runnable beforeTakeOver = () -> {};
 
-  private final List<Worker> workers;
   private final Assignment whole;
   private final Supplier<Supplier<PipelineDefinition>> code;
   private final Random random;
@@ -142,7 +141,6 @@ public final class MovingTasks implements Deployment {
       Supplier<Supplier<PipelineDefinition>> code,
       Random random,
       Consumer<Report> reports) {
-    this.workers = workers;
     this.whole = whole;
     this.code = code;
     this.random = random;
