@@ -51,4 +51,6 @@ The first version passed the tests of results and replays as soon as it ran. Run
 
 A reading found that the runs of a merge that a move cuts short stayed in the store until the attempt ended, which may now be never. A task deletes those as it closes.
 
+`faults/kafka/run faults --scans 150000`, with random moves every 1.5 s, made 113 moves among its kills and pauses, and every line was right.
+
 One race is left to heal by itself. An old owner's request that the sources pause can arrive after the new owner has said otherwise. Once anything has moved, each consumer repeats its wish at every barrier, so that costs at most an epoch.

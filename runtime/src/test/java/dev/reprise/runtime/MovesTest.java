@@ -31,10 +31,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a task knows outside its snapshot goes with it, and its absence makes no record late. */
+@Tag("slow")
 class MovesTest {
   private static final PipelineDefinition COUNTS =
       pipeline -> {
