@@ -107,12 +107,12 @@ final class OwnForms {
     if (holder.storedAs() == Set.class) {
       return new OwnForm.Items(
           held,
-          it -> InKeyOrder.elements(check.of(it)),
-          sorted ? it -> InKeyOrder.setOf((List<?>) it) : copy);
+          it -> KeySorting.elements(check.of(it)),
+          sorted ? it -> KeySorting.setOf((List<?>) it) : copy);
     }
     return new OwnForm.Entries(
         held,
-        it -> InKeyOrder.entries(check.of(it)),
+        it -> KeySorting.entries(check.of(it)),
         sorted ? MapInKeyOrder::new : LinkedHashMap::newLinkedHashMap,
         sorted || (holder.mutable() && !Holders.isSorted(kind)) ? it -> it : copy);
   }

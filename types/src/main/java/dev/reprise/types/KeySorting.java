@@ -13,11 +13,11 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Takes sets and maps to and from {@link KeyOrder}, in linear time if they are in it. */
-final class InKeyOrder {
+final class KeySorting {
   private static final Comparator<Map.Entry<?, ?>> BY_KEY =
       (a, b) -> KeyOrder.NATURAL.compare(a.getKey(), b.getKey());
 
-  private InKeyOrder() {}
+  private KeySorting() {}
 
   /** A set's elements. It throws {@link IllegalArgumentException} if two are the same. */
   static Collection<?> elements(Object set) {
