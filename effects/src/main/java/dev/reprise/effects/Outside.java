@@ -37,6 +37,7 @@ public abstract class Outside {
   private long stoppedMillis;
   private boolean oldRules;
   private boolean oldValues;
+  private boolean encodedCollections = true;
 
   private boolean ownDefaults = true;
   private long eventOfDefaults;
@@ -80,6 +81,7 @@ public abstract class Outside {
     stoppedMillis = header.stoppedMillis();
     oldRules = header.hasOldRules();
     oldValues = !header.follows(Rule.STORED_VALUES);
+    encodedCollections = header.follows(Rule.ENCODED_COLLECTIONS);
     randomByEvent = header.follows(Rule.RANDOM_BY_EVENT);
     seedsRecords = header.follows(Rule.RECORD_SEEDS);
     ownDefaults = header.follows(Rule.OWN_DEFAULTS);
@@ -103,7 +105,7 @@ public abstract class Outside {
 
   public final void enter() {
     CURRENT.set(this);
-    RulesInForce.enter(!oldValues);
+    RulesInForce.enter(!oldValues, encodedCollections);
   }
 
   public final void leave() {

@@ -73,6 +73,11 @@ final class KeySorting {
     return set;
   }
 
+  /** Takes elements that rise, for an empty {@link TreeSet} to add. */
+  static Collection<Object> asSortedSet(List<?> elements) {
+    return new Rising(elements);
+  }
+
   /** Has just what a {@link TreeSet} asks of a sorted set to build itself with no comparisons. */
   private static final class Rising extends AbstractSet<Object> implements SortedSet<Object> {
     private final List<?> elements;

@@ -37,6 +37,9 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
   private transient int count;
   private transient int additions;
 
+  /** The entries of a long map, until code asks for more than single ones. */
+  transient volatile @Nullable EditedItems encoded;
+
   /** Its name is in the bytes of any such map that a pipeline has serialized. */
   private static final class Mapping extends SimpleEntry<@Nullable Object, @Nullable Object> {
     private static final long serialVersionUID = 1;
@@ -55,7 +58,36 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
     sorted = new Mapping[expected + 2];
   }
 
+  MapInKeyOrder(EditedItems.Stored stored) {
+    this(0);
+    encoded = new EditedItems(stored, true);
+  }
+
+  /** Null once all is decoded, which a use that is one too many brings about. */
+  private @Nullable EditedItems use() {
+    EditedItems items = encoded;
+    if (items != null && items.isWorn()) {
+      decode();
+      return null;
+    }
+    return items;
+  }
+
+  private void decode() {
+    EditedItems items = encoded;
+    if (items != null) {
+      synchronized (items) {
+        if (encoded != null) {
+          sorted = new Mapping[items.size() + 2];
+          items.decodeAll((key, value) -> sorted[count++] = new Mapping(key, value));
+          encoded = null;
+        }
+      }
+    }
+  }
+
   private TreeMap<@Nullable Object, Map.Entry<@Nullable Object, @Nullable Object>> tree() {
+    decode();
     var tree = entries;
     if (tree == null) {
       tree = new TreeMap<>(KeyOrder.NATURAL);
@@ -104,12 +136,14 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
 
   @Override
   public int size() {
-    return entries == null ? count : entries.size();
+    EditedItems items = encoded;
+    return items != null ? items.size() : entries == null ? count : entries.size();
   }
 
   @Override
   public boolean containsKey(@Nullable Object key) {
-    return find(key) != null;
+    EditedItems items = use();
+    return items != null ? items.has(key) : find(key) != null;
   }
 
   @Override
@@ -119,12 +153,20 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
 
   @Override
   public @Nullable Object getOrDefault(@Nullable Object key, @Nullable Object otherwise) {
+    EditedItems items = use();
+    if (items != null) {
+      return items.get(key, otherwise);
+    }
     var entry = find(key);
     return entry == null ? otherwise : entry.getValue();
   }
 
   @Override
   public @Nullable Object put(@Nullable Object key, @Nullable Object value) {
+    EditedItems items = use();
+    if (items != null) {
+      return items.put(key, value);
+    }
     if (entries != null) {
       return putInTree(key, value);
     }
@@ -161,6 +203,9 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
       @Nullable Object key,
       Object value,
       BiFunction<? super Object, ? super Object, ? extends @Nullable Object> function) {
+    if (encoded != null) {
+      return super.merge(key, value, function);
+    }
     Objects.requireNonNull(function);
     Objects.requireNonNull(value);
     long version = version();
@@ -179,6 +224,10 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
 
   @Override
   public @Nullable Object remove(@Nullable Object key) {
+    EditedItems items = use();
+    if (items != null) {
+      return items.remove(key);
+    }
     if (entries == null) {
       int at = search(key);
       if (at < 0) {
@@ -196,6 +245,7 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
 
   @Override
   public void clear() {
+    encoded = null;
     if (entries == null) {
       count = 0;
     } else {
@@ -210,6 +260,7 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
 
   @Override
   public Set<Map.Entry<@Nullable Object, @Nullable Object>> entrySet() {
+    decode();
     return new AbstractSet<>() {
       @Override
       public int size() {

@@ -3,6 +3,7 @@ package dev.reprise.types;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,15 @@ public sealed interface OwnForm {
       List<MethodHandle> setters)
       implements OwnForm {}
 
+  /** A collection or a map. */
+  sealed interface Holder extends OwnForm {
+    /** That of its elements, or of a map's values. */
+    OwnForm held();
+
+    /** Makes one that starts as {@link EditedItems}, or is null if its kind can't. */
+    @Nullable Function<EditedItems.Stored, Object> encoded();
+  }
+
   /**
    * A list or a set.
    *
@@ -40,8 +50,12 @@ public sealed interface OwnForm {
    *     they are strings with surrogates
    * @param finish makes it of an ArrayList that nothing else holds
    */
-  record Items(OwnForm element, UnaryOperator<Object> open, UnaryOperator<Object> finish)
-      implements OwnForm {}
+  record Items(
+      OwnForm held,
+      UnaryOperator<Object> open,
+      UnaryOperator<Object> finish,
+      @Nullable Function<EditedItems.Stored, Object> encoded)
+      implements Holder {}
 
   /**
    * A map, whose keys are the {@link Same}.
@@ -52,9 +66,10 @@ public sealed interface OwnForm {
    * @param finish makes the pipeline's own of that
    */
   record Entries(
-      OwnForm value,
+      OwnForm held,
       UnaryOperator<Object> open,
       IntFunction<Map<@Nullable Object, @Nullable Object>> create,
-      UnaryOperator<Object> finish)
-      implements OwnForm {}
+      UnaryOperator<Object> finish,
+      @Nullable Function<EditedItems.Stored, Object> encoded)
+      implements Holder {}
 }

@@ -101,20 +101,26 @@ final class OwnForms {
     UnaryOperator<Object> copy = Holders.copy(kind, List.of(Transform.NONE), !holder.mutable())::of;
     if (holder.storedAs() == List.class) {
       boolean done = holder.mutable() && kind.isAssignableFrom(ArrayList.class);
-      return new OwnForm.Items(held, check::of, done ? it -> it : copy);
+      return new OwnForm.Items(
+          held,
+          check::of,
+          done ? it -> it : copy,
+          done && EncodedList.IS_SAFE ? EncodedList::new : null);
     }
     boolean sorted = Holders.mayBeSorted(holder);
     if (holder.storedAs() == Set.class) {
       return new OwnForm.Items(
           held,
           it -> KeySorting.elements(check.of(it)),
-          sorted ? it -> KeySorting.setOf((List<?>) it) : copy);
+          sorted ? it -> KeySorting.setOf((List<?>) it) : copy,
+          sorted && EncodedSet.IS_SAFE ? EncodedSet::new : null);
     }
     return new OwnForm.Entries(
         held,
         it -> KeySorting.entries(check.of(it)),
         sorted ? MapInKeyOrder::new : LinkedHashMap::newLinkedHashMap,
-        sorted || (holder.mutable() && !Holders.isSorted(kind)) ? it -> it : copy);
+        sorted || (holder.mutable() && !Holders.isSorted(kind)) ? it -> it : copy,
+        sorted ? MapInKeyOrder::new : null);
   }
 
   private boolean isInOwnOrder(TypeNode.Holder holder) throws ReflectiveOperationException {

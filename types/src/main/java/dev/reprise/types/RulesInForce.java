@@ -8,7 +8,13 @@ import org.jspecify.annotations.Nullable;
  * Between events neither holds.
  */
 public final class RulesInForce {
-  private static final ThreadLocal<@Nullable Boolean> CURRENT = new ThreadLocal<>();
+  private enum Age {
+    OLD,
+    CURRENT,
+    CURRENT_AND_ENCODED
+  }
+
+  private static final ThreadLocal<@Nullable Age> CURRENT = new ThreadLocal<>();
 
   /** Spares most processes a look-up for each value. A thread needs to see only its own write. */
   private static boolean anyWereOld;
@@ -16,10 +22,15 @@ public final class RulesInForce {
   private RulesInForce() {}
 
   public static void enter(boolean current) {
+    enter(current, current);
+  }
+
+  /** With {@code encoded}, a long collection may be given to code as {@link EditedItems}. */
+  public static void enter(boolean current, boolean encoded) {
     if (!current) {
       anyWereOld = true;
     }
-    CURRENT.set(current);
+    CURRENT.set(!current ? Age.OLD : encoded ? Age.CURRENT_AND_ENCODED : Age.CURRENT);
   }
 
   public static void leave() {
@@ -27,10 +38,14 @@ public final class RulesInForce {
   }
 
   static boolean areCurrent() {
-    return Boolean.TRUE.equals(CURRENT.get());
+    return CURRENT.get() != null && !areOld();
+  }
+
+  public static boolean allowEncoded() {
+    return CURRENT.get() == Age.CURRENT_AND_ENCODED;
   }
 
   public static boolean areOld() {
-    return anyWereOld && Boolean.FALSE.equals(CURRENT.get());
+    return anyWereOld && CURRENT.get() == Age.OLD;
   }
 }

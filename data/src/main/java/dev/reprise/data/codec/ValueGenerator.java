@@ -23,6 +23,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the reading or writing of one value, within a codec's method. Optionals, lists, cases
@@ -146,7 +147,23 @@ record ValueGenerator(
         });
   }
 
+  private @Nullable LongCollections whenLong() {
+    return LongCollections.of(type, shape, where, (OwnForm.Holder) form);
+  }
+
   private void readOwn(ReaderGenerator in) {
+    Label done = code.newLabel();
+    LongCollections whenLong = whenLong();
+    if (whenLong != null) {
+      maker.push(code, whenLong, LongCollections.class);
+      in.throughReader(() -> call(code.aload(ReaderGenerator.IN), LongCollections.class, "read"));
+      code.dup().ifnonnull(done).pop();
+    }
+    readEach(in);
+    code.labelBinding(done);
+  }
+
+  private void readEach(ReaderGenerator in) {
     if (form instanceof OwnForm.Entries map) {
       readItems(
           in,
@@ -310,6 +327,20 @@ record ValueGenerator(
   }
 
   private void writeOwn(WriterGenerator out) {
+    Label done = code.newLabel();
+    LongCollections whenLong = whenLong();
+    if (whenLong != null) {
+      int value = keep();
+      maker.push(code, whenLong, LongCollections.class);
+      out.throughWriter(
+          () -> call(code.aload(value).aload(WriterGenerator.OUT), LongCollections.class, "write"));
+      code.ifne(done).aload(value);
+    }
+    writeEach(out);
+    code.labelBinding(done);
+  }
+
+  private void writeEach(WriterGenerator out) {
     if (form instanceof OwnForm.Entries map) {
       apply(map.open());
       writeItems(
@@ -400,8 +431,7 @@ record ValueGenerator(
   }
 
   private boolean isOwnCollection() {
-    return shape.kind() != Kind.NULLABLE
-        && (form instanceof OwnForm.Items || form instanceof OwnForm.Entries);
+    return shape.kind() != Kind.NULLABLE && form instanceof OwnForm.Holder;
   }
 
   private boolean isOptional() {
@@ -433,9 +463,9 @@ record ValueGenerator(
 
   private ValueGenerator element() {
     if (form instanceof OwnForm.Entries map) {
-      return inner(Coders.argument(type, 1), shape.element(), "A value of " + where, map.value());
+      return inner(Coders.argument(type, 1), shape.element(), "A value of " + where, map.held());
     }
-    OwnForm held = form instanceof OwnForm.Items it ? it.element() : OwnForm.SAME;
+    OwnForm held = form instanceof OwnForm.Items it ? it.held() : OwnForm.SAME;
     return inner(Coders.argument(type, 0), shape.element(), "An element of " + where, held);
   }
 

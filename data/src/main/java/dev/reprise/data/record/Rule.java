@@ -82,6 +82,8 @@ public enum Rule {
   HIDDEN_CHANGES(6),
   /** An input waits for the bounded broadcast tables that its records will meet. */
   TABLE_WAIT(7),
+  /** A long list or set may be of a subclass that decodes only the elements that code asks for. */
+  ENCODED_COLLECTIONS(7),
   /** A key's visit may stop among its timers, and a barrier may pass the records that wait. */
   HELD_RECORDS(7),
   /** A side's only record stays in an interval join until the key is swept for the other side. */

@@ -191,7 +191,8 @@ final class RandomClasses {
             .filter(declared::isInstance)
             .toList();
     Object made = kinds.get(random.nextInt(kinds.size()));
-    for (int i = random.nextInt(held[0] == Long.class && misbehaves() ? 80 : 4); i > 0; i--) {
+    boolean isLong = random.nextInt(40) == 0;
+    for (int i = random.nextInt(isLong ? 90 : 4); i > 0; i--) {
       try {
         if (made instanceof Map map) {
           map.put(value(held[0]), value(held[1]));
@@ -236,7 +237,8 @@ final class RandomClasses {
         return value.getClass().getName() + " " + value;
       }
     }
-    return value.getClass().getName()
+    Class<?> type = value.getClass();
+    return (type.getSimpleName().startsWith("Encoded") ? type.getSuperclass() : type).getName()
         + (value instanceof TreeSet<?> it ? it.comparator() : "")
         + parts.stream().map(RandomClasses::describe).toList();
   }

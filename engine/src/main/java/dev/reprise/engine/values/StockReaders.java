@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.codec.DecodedList;
+import dev.reprise.types.EncodedList;
+import dev.reprise.types.EncodedSet;
 import dev.reprise.types.MapInKeyOrder;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
@@ -119,7 +121,8 @@ final class StockReaders {
         new EnumMap<>(Thread.State.class),
         EnumSet.noneOf(Thread.State.class),
         new AbstractMap.SimpleEntry<>(0, 0));
-    add(StockReaders::readArrayList, ArrayList.class);
+    add(StockReaders::readArrayList, ArrayList.class, EncodedList.class);
+    add(StockReaders::readHolder, EncodedSet.class);
     VIEWS.forEach(view -> add(StockReaders::readHolder, view));
     add(
         PartReaders.FIXED,
