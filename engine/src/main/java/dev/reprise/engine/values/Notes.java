@@ -41,6 +41,8 @@ final class Notes {
     }
   }
 
+  private record EmptyTable(Object table, Integer changes) {}
+
   /** An object to read, with where its notes begin. */
   private static final class Part {
     final Object object;
@@ -79,6 +81,7 @@ final class Notes {
   private @Nullable Object[] references = NO_REFERENCES;
   private int referenceCount;
   private List<Iterator<?>> iterators = List.of();
+  private List<EmptyTable> emptyTables = List.of();
 
   /** The notes that this reading is checked against. It then keeps none of its own. */
   private @Nullable Notes earlier;
@@ -201,6 +204,9 @@ final class Notes {
 
   /** Throws if a collection has gained or lost an element since, even for a moment. */
   private void checkStructures() {
+    for (EmptyTable empty : emptyTables) {
+      check(empty.changes.equals(EmptyTables.changes(empty.table)));
+    }
     for (Iterator<?> iterator : iterators) {
       try {
         iterator.next();
@@ -267,6 +273,17 @@ final class Notes {
     expect(length / NUMBERS_A_STEP);
     stepsLeft -= length / NUMBERS_A_STEP;
     reference(new Contents(copy.get()));
+  }
+
+  /** As {@link #structure}, for an empty HashMap or HashSet and its keys. */
+  void emptyTable(Object table, Collection<?> keys) {
+    Integer changes = follows ? EmptyTables.changes(table) : null;
+    if (changes == null) {
+      structure(keys);
+    } else {
+      emptyTables = emptyTables.isEmpty() ? new ArrayList<>() : emptyTables;
+      emptyTables.add(new EmptyTable(table, changes));
+    }
   }
 
   void structure(Collection<?> collection) {

@@ -228,8 +228,10 @@ final class StockReaders {
     if (keys instanceof Collection<?> all) {
       notes.number(all.size());
       boolean hashed = holder.getClass() == HashMap.class || holder.getClass() == HashSet.class;
-      if (hashed || !all.isEmpty()) {
+      if (!all.isEmpty()) {
         notes.structure(all);
+      } else if (hashed) {
+        notes.emptyTable(holder, all);
       }
     }
   }
