@@ -115,7 +115,10 @@ public final class EmitterChain {
           if (runs == null) {
             return link(steps.get(index), null);
           }
-          Guard guard = runs.guard(check(steps, index, needed), above);
+          Guard.Check check = check(steps, index, needed);
+          Guard guard =
+              runs.guard(
+                  check, above, check == Guard.Check.NONE ? null : sharing.proofFor(steps, index));
           return specialized.create(GuardedStep.class, runs, guard, link(steps.get(index), guard));
         });
   }
