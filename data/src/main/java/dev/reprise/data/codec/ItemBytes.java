@@ -1,6 +1,7 @@
 package dev.reprise.data.codec;
 
 import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.record.Keys;
 import dev.reprise.types.EditedItems;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
@@ -14,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * is used again only if all its bytes match, so no code can tell.
  */
 final class ItemBytes implements EditedItems.Stored {
-  private static final int HASHED_BYTES = 48;
+  private static final int HASHED_BYTES = 256;
 
   /** Threads race for its slots, and an instance's fields are final. */
-  private static final @Nullable WeakReference<?>[] LATEST = new WeakReference<?>[4096];
+  private static final @Nullable WeakReference<?>[] LATEST = new WeakReference<?>[1 << 16];
 
   final LongCollections coder;
 
@@ -54,11 +55,8 @@ final class ItemBytes implements EditedItems.Stored {
 
   /** Each item takes a byte at least. */
   private static int slot(int count, byte[] array, int from) {
-    int hash = count;
-    for (int i = Math.min(count, HASHED_BYTES) - 1; i >= 0; i--) {
-      hash = 31 * hash + array[from + i];
-    }
-    return (hash ^ hash >>> 12) & (LATEST.length - 1);
+    return (int) (Keys.hash(array, from, Math.min(count, HASHED_BYTES)) + count)
+        & (LATEST.length - 1);
   }
 
   int length() {

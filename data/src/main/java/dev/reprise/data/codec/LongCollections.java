@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Utf8;
 import dev.reprise.types.EditedItems;
 import dev.reprise.types.OwnForm;
 import dev.reprise.types.RulesInForce;
@@ -152,7 +153,16 @@ final class LongCollections {
     return new ItemBytes(this, array, from, starts);
   }
 
+  private static void addToAll(int shift, int[] numbers, int from, int to) {
+    for (int i = from; i < to; i++) {
+      numbers[i] += shift;
+    }
+  }
+
   private static boolean mayHaveSurrogate(byte[] array, int from, int to) {
+    if (Utf8.isAscii(array, from, to)) {
+      return false;
+    }
     for (int i = from; i < to; i++) {
       if ((array[i] & 0xFF) >= FIRST_OF_SURROGATES) {
         return true;
@@ -220,12 +230,12 @@ final class LongCollections {
     public void untouched(int from, int to) {
       int shift = out.size() - origin - old.starts[from];
       out.write(old.bytes, old.starts[from], old.starts[to] - old.starts[from]);
-      int[] was = old.starts;
-      int ahead = count - from;
-      for (int i = from + 1; i <= to; i++) {
-        starts[ahead + i] = was[i] + shift;
-      }
+      int first = count + 1;
       count += to - from;
+      System.arraycopy(old.starts, from + 1, starts, first, to - from);
+      if (shift != 0) {
+        addToAll(shift, starts, first, count + 1);
+      }
     }
 
     @Override
