@@ -225,14 +225,14 @@ public final class EncodedSet extends TreeSet<@Nullable Object> {
   }
 
   @Override
+  @SuppressWarnings("DoNotCall")
   public void addFirst(@Nullable Object element) {
-    decode();
     super.addFirst(element);
   }
 
   @Override
+  @SuppressWarnings("DoNotCall")
   public void addLast(@Nullable Object element) {
-    decode();
     super.addLast(element);
   }
 

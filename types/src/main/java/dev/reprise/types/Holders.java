@@ -287,7 +287,7 @@ final class Holders {
           order != null
               ? new MapInKeyOrder(((Map<?, ?>) value).size())
               : isSorted(into) ? new TreeMap<>() : new LinkedHashMap<>();
-      if (key == Transform.NONE && mapped == Transform.NONE) {
+      if (key.equals(Transform.NONE) && mapped.equals(Transform.NONE)) {
         ((Map<?, ?>) value).forEach(copy::put);
       } else {
         ((Map<?, ?>) value)

@@ -67,7 +67,7 @@ final class KeySorting {
     return true;
   }
 
-  static TreeSet<@Nullable Object> setOf(List<?> elements) {
+  static Collection<@Nullable Object> setOf(List<?> elements) {
     var set = new TreeSet<@Nullable Object>(KeyOrder.NATURAL);
     set.addAll(rises(elements, KeyOrder.NATURAL) ? new Rising(elements) : elements);
     return set;
@@ -79,6 +79,7 @@ final class KeySorting {
   }
 
   /** Has just what a {@link TreeSet} asks of a sorted set to build itself with no comparisons. */
+  @SuppressWarnings("JdkObsolete")
   private static final class Rising extends AbstractSet<Object> implements SortedSet<Object> {
     private final List<?> elements;
 

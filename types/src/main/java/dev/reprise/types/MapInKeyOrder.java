@@ -86,7 +86,7 @@ public final class MapInKeyOrder extends AbstractMap<@Nullable Object, @Nullable
     }
   }
 
-  private TreeMap<@Nullable Object, Map.Entry<@Nullable Object, @Nullable Object>> tree() {
+  private Map<@Nullable Object, Map.Entry<@Nullable Object, @Nullable Object>> tree() {
     decode();
     var tree = entries;
     if (tree == null) {

@@ -56,7 +56,7 @@ final class SplitRows {
       RecordComponent component, Shape shape, int offset, @Nullable String cell, boolean flagged) {}
 
   private final ClassMaker maker;
-  private final Class<?> type;
+
   private final Class<?> keyType;
   private final Codec<?> codec;
   private final Shape shape;
@@ -67,7 +67,7 @@ final class SplitRows {
   private SplitRows(
       Class<?> type, Class<?> keyType, boolean withFlags, OwnForm form, Codec<?> codec) {
     this.maker = new ClassMaker(MethodHandles.lookup(), type, form);
-    this.type = type;
+
     this.keyType = keyType;
     this.codec = codec;
     this.shape = Shape.of(codec.schema());

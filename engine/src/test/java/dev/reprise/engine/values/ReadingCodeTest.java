@@ -82,7 +82,10 @@ class ReadingCodeTest {
       case 1 -> order.place = null;
       case 2 -> order.marks = new LinkedHashMap<>(4, 1, true);
       case 3 -> order.stops.set(0, new CountingPlace());
-      case 4 -> (order.tags = new TreeSet<>((_, _) -> order.asked++)).add("a");
+      case 4 -> {
+        order.tags = new TreeSet<>((_, _) -> order.asked++);
+        order.tags.add("a");
+      }
       case 5 ->
           order.stops =
               new ArrayList<>() {
