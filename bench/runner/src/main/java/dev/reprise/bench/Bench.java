@@ -290,6 +290,9 @@ public final class Bench implements Callable<Integer> {
       if (!suiteJob.brokers().isEmpty()) {
         command.addAll(List.of("--kafka", suiteJob.brokers()));
       }
+      if (suiteJob.isLive()) {
+        command.addAll(List.of("--ends", String.join(",", suiteJob.ends())));
+      }
     }
     if (engine == Engine.FLINK_ROCKSDB) {
       command.addAll(List.of("--state", "rocksdb"));

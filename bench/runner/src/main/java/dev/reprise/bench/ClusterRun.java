@@ -34,6 +34,8 @@ final class ClusterRun {
   /** Longer than submitting takes. */
   private static final Duration FIRST_LOOK = Duration.ofSeconds(8);
 
+  private static final Duration LAST_LIVE_WORK = Duration.ofSeconds(5);
+
   private final Bench options;
   private final Workspace work;
   private final Cores cores;
@@ -98,13 +100,13 @@ final class ClusterRun {
       Cores aside = Cores.allowed().count() > cores.count() ? cores.others() : cores;
       seconds =
           time(
-              new CommandDriver(options.checkout, url, aside, options.run.capture), job(in), tally);
+              new CommandDriver(options.checkout, url, aside, options.run.capture), in, url, tally);
     } else {
       try (Store store = Stores.open(url);
           var client = ClusterClient.connect(store)) {
         client.nodes(); // Connecting is part of start-up.
         var manifest = new Manifest(store, NAME);
-        seconds = time(new ClientDriver(client, manifest), job(in), tally);
+        seconds = time(new ClientDriver(client, manifest), in, url, tally);
         otherBytes = options.drain ? "" : otherBytes(manifest.read().epochs());
       }
     }
@@ -124,6 +126,31 @@ final class ClusterRun {
         usages.stream().mapToDouble(Usage::cpuSeconds).sum(),
         usages.stream().mapToLong(Usage::peakRssMib).sum(),
         tally.gaps());
+  }
+
+  /** Runs the job until its input ends, or else until its topics have been fed. */
+  private void complete(Driver driver, Path in, String store)
+      throws IOException, InterruptedException {
+    Job job = job(in);
+    if (options.suiteJob == null || !options.suiteJob.isLive()) {
+      driver.complete(job);
+      return;
+    }
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            new FutureTask<>(() -> {
+              driver.complete(job);
+              return job;
+            }));
+    while (!Files.exists(in.resolve(SuiteJob.FED))) {
+      Thread.sleep(100);
+    }
+    // A pipeline that is still behind after this lacks output, which its check will show.
+    Thread.sleep(LAST_LIVE_WORK);
+    for (String command : List.of("stop", "cancel")) {
+      Programs.runQuietly(Programs.reprise(options.checkout, command, NAME, "--store", store));
+    }
   }
 
   private Job job(Path in) throws IOException {
@@ -153,14 +180,14 @@ final class ClusterRun {
         work);
   }
 
-  private double time(Driver driver, Job job, EpochTally tally) throws Exception {
+  private double time(Driver driver, Path in, String store, EpochTally tally) throws Exception {
     for (int number = 0; number < options.run.nodes; number++) {
       usages.add(new Usage(work.node(number)));
     }
     long start = System.nanoTime();
     var end =
         new FutureTask<>(() -> {
-          driver.complete(job);
+          complete(driver, in, store);
           return System.nanoTime();
         });
     Thread.ofPlatform().daemon().start(end);

@@ -21,6 +21,11 @@ record EnrichWorkload(long seed, int events) implements Workload {
       Pattern.compile("\\{\"event_id\":\"([^\"]+)\".*\"nth\":(\\d{1,4}),");
 
   @Override
+  public boolean waitsForTime() {
+    return false;
+  }
+
+  @Override
   public List<String> inputs() {
     return List.of(PageView.TOPIC);
   }

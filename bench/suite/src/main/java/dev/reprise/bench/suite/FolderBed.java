@@ -62,7 +62,8 @@ final class FolderBed implements WorkloadBed {
       Folders.delete(out); // A failed run left it.
     }
     String prefix = Files.createDirectories(out) + "/";
-    var job = new SuiteJob(name, "", "none", workload.inputs(), workload.outputs(), prefix);
+    var job =
+        new SuiteJob(name, "", "none", workload.inputs(), workload.outputs(), prefix, List.of());
     WorkloadBed.describe(in, job, events, bytes);
   }
 

@@ -88,6 +88,12 @@ public final class Suite implements Callable<Integer> {
   String compression = "none";
 
   @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Feed Kafka's pipelines N events a second while they run. 0 is a backlog.")
+  int rate;
+
+  @Option(
       names = "--work",
       paramLabel = "DIR",
       description = "Where to make the folder for all data.")
@@ -206,7 +212,15 @@ public final class Suite implements Callable<Integer> {
     int partitions = 2 * cores.count();
     return workload.usesKafka()
         ? new TopicBed(
-            pipeline, workload, events, partitions, in, brokerDir, cores.others(), compression)
+            pipeline,
+            workload,
+            events,
+            partitions,
+            in,
+            brokerDir,
+            cores.others(),
+            compression,
+            rate)
         : new FolderBed(pipeline, workload, events, partitions, in);
   }
 

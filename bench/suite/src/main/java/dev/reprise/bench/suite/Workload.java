@@ -50,6 +50,11 @@ interface Workload {
     return true;
   }
 
+  /** Whether its output waits for event time to pass, and does not come with each event. */
+  default boolean waitsForTime() {
+    return true;
+  }
+
   List<String> inputs();
 
   default List<String> outputs() {

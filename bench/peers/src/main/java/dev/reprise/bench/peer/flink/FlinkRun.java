@@ -39,6 +39,7 @@ public final class FlinkRun {
     String ordinary = options.get("ordinary", "", String::valueOf);
     String prefix = options.get("prefix", "", String::valueOf);
     String compression = options.get("compression", "none", String::valueOf);
+    List<String> ends = options.get("ends", List.of(), it -> List.of(it.split(",", -1)));
     boolean plain = options.flag("plain");
     Path out = options.emptyFolder("out");
 
@@ -55,7 +56,7 @@ public final class FlinkRun {
     Configuration config = Configuration.fromMap(settings);
     var env = new StreamExecutionEnvironment(config);
     if (!ordinary.isEmpty()) {
-      new OrdinaryJobs(env, new KafkaEnds(kafka, compression), in, prefix).define(ordinary);
+      new OrdinaryJobs(env, new KafkaEnds(kafka, compression, ends), in, prefix).define(ordinary);
     } else if (Reference.of(in) == Reference.ORDER_LEDGER) {
       OrderJob.define(env, in, out, plain);
     } else if (nexmark == 0) {

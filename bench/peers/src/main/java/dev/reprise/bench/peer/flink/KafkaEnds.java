@@ -9,6 +9,9 @@ import dev.reprise.bench.peer.Model.Scan;
 import dev.reprise.bench.peer.ScanJson;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -23,16 +26,37 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.util.Collector;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 
-/** Flink's own Kafka connector, exactly once, with the batch and buffer sizes that Reprise uses. */
-record KafkaEnds(String brokers, String compression) implements FlinkPipeline.Ends {
+/**
+ * Flink's own Kafka connector, exactly once, with the batch and buffer sizes that Reprise uses.
+ *
+ * @param ends where each partition will end, as TOPIC:PARTITION:OFFSET, if it is still being fed
+ */
+record KafkaEnds(String brokers, String compression, List<String> ends)
+    implements FlinkPipeline.Ends {
+  KafkaEnds(String brokers, String compression) {
+    this(brokers, compression, List.of());
+  }
+
+  private OffsetsInitializer endsOf(String topic) {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (String end : ends) {
+      String[] parts = end.split(":", -1);
+      if (parts[0].equals(topic)) {
+        offsets.put(new TopicPartition(topic, Integer.parseInt(parts[1])), Long.valueOf(parts[2]));
+      }
+    }
+    return offsets.isEmpty() ? OffsetsInitializer.latest() : OffsetsInitializer.offsets(offsets);
+  }
+
   <T> KafkaSource<T> source(String topic, KafkaRecordDeserializationSchema<T> format) {
     return KafkaSource.<T>builder()
         .setBootstrapServers(brokers)
         .setTopics(topic)
         .setGroupId("flink")
         .setStartingOffsets(OffsetsInitializer.earliest())
-        .setBounded(OffsetsInitializer.latest())
+        .setBounded(endsOf(topic))
         .setDeserializer(format)
         .setProperty("isolation.level", "read_committed")
         .setProperty("max.poll.records", "10000")
