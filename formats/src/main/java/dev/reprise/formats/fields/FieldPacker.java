@@ -28,7 +28,6 @@ public final class FieldPacker {
   /** The bytes by which a record names its schema in a registry. */
   private final int headerBytes;
 
-  private final ByteWriter keys = new ByteWriter();
   private @Nullable FieldPlace[] places = NO_PLACES;
   private boolean on;
   private long restBytes;
@@ -88,7 +87,7 @@ public final class FieldPacker {
   }
 
   private void packFields(byte[] record, int from, int to, ByteWriter out) {
-    int count = split(record, from, to);
+    Syntax fields = Objects.requireNonNull(syntax);
     // At worst each byte is a field, and takes a number, a key and itself.
     packed = out.reserve(3 * (to - from) + 2 * Long.BYTES);
     next = out.size();
@@ -97,26 +96,8 @@ public final class FieldPacker {
     if (places.length == 0) {
       places = new FieldPlace[FieldPlace.COUNT];
     }
-    for (int field = 0, at = from, place = 0; field < count; field++) {
-      int key = Unchecked.getByte(keys.array(), field) & 0xFF;
-      write(FieldPlace.of(places, place), key, record, at);
-      place = FieldPlace.after(place, key);
-      at += key & FieldPlace.LENGTH;
-    }
-    int end = (int) next + (pendingBits + 7) / 8;
-    triedFields += count;
-    triedBytes += to - from;
-    savedBytes += to - from - (end - out.size());
-    out.size(end);
-  }
-
-  /** Gathers the keys of a record's fields, and returns their count. */
-  private int split(byte[] record, int from, int to) {
-    Syntax fields = Objects.requireNonNull(syntax);
-    byte[] found = keys.reserve(to - from);
-    long count = 0;
-    int field = -headerBytes;
-    for (int at = from; at < to; ) {
+    int count = 0;
+    for (int at = from, field = -headerBytes, place = 0; at < to; count++) {
       field = field == 0 ? fields.field(record, at, to) : field;
       int length = Math.abs(field);
       int text = ~(field >> 31) & FieldPlace.TEXT;
@@ -126,11 +107,16 @@ public final class FieldPacker {
       } else {
         field = 0;
       }
-      Unchecked.putByte(found, count++, length | text);
+      int key = length | text | (length == to - at ? FieldPlace.LAST : 0);
+      write(FieldPlace.of(places, place), key, record, at);
+      place = FieldPlace.after(place, key);
       at += length;
     }
-    found[(int) count - 1] |= (byte) FieldPlace.LAST;
-    return (int) count;
+    int end = (int) next + (pendingBits + 7) / 8;
+    triedFields += count;
+    triedBytes += to - from;
+    savedBytes += to - from - (end - out.size());
+    out.size(end);
   }
 
   /** Most fields fit their pattern, so each is written in that hope while it is compared. */
