@@ -106,3 +106,15 @@ The earlier table had 15, 24, 16 and 18% on two cores, before kernels made the u
 
 Those runs never ended on disks of 5 GiB, which left a hang possible. With room to spare, on fea60c78, four runs of 30M scans on 4 cores all finished with the right output and no gap. They took 15 to 21 s each, and the
 host was short of cores, so they say nothing of the cost: 1,724 thousand scans a second recorded against 2,010 unrecorded, and over TLS 1,630 against 1,403.
+
+## Kafka's pipelines, after 0.6.0
+
+One profile of the join, on a directory, gave recording about 12% of the node's samples. Packing the source's Avro by field had 5.7, its messages' heads 1.0, the rest of the log 2.4, and uploads 1.9. The target is still missed.
+
+| Design | Measured | Verdict |
+|---|---|---|
+| Cut a record into fields and pack them in one pass | 254 and 263 ns for an impression in Avro, against 284 and 290, with the same bytes | Kept. It is about half a point of the join. |
+| [Log a source by reference](paths/source-by-reference.patch) | Recording cost 5 to 11%, against 11 to 17% | Not kept, since a listed capture would die with its topic's retention. |
+| [Log messages unpacked](paths/log-values-unpacked.patch) | Gains of 0.99 to 1.04, for 60 to 71% more log | Not kept |
+| Guess a record's fields from the last of its length | Not built | Lists and names of varying length give each length many shapes. |
+| Log a compressed batch as it came | Not built | It could save the 6.7 points of packing, but only for compressed topics. Replays would need Kafka's format and its four decompressors, and a read would have to name its part of a batch. |
