@@ -28,9 +28,7 @@ import dev.reprise.store.manifest.MoveCounts;
 import dev.reprise.store.manifest.RunningClock;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -80,8 +78,6 @@ final class Attempt {
   /** How long an epoch lasts if an input waits for its commit. */
   private static final long HURRIED_EPOCH_MILLIS = 250;
 
-  private static final double SATURATED = 0.95;
-  private static final long STUCK_MILLIS = 5_000;
   private static final String STOPPED = "it was stopped";
 
   /** How long a stop waits for a last epoch to commit, before it settles for the one before. */
@@ -368,39 +364,13 @@ final class Attempt {
 
   /** Says which operator is stuck, who is holding up a barrier, or which input is held up. */
   @Nullable String delay() {
-    for (OperatorGauge gauge : phase == Phase.RUNNING ? gauges() : List.<OperatorGauge>of()) {
-      if (gauge.stuckMillis() > STUCK_MILLIS) {
-        return "%s has been on one batch for %d s: its code may loop or block, or wait for the store"
-            .formatted(gauge.operator(), gauge.stuckMillis() / 1_000);
-      }
+    if (phase != Phase.RUNNING) {
+      return null;
     }
-    List<Member> late = checkpoints.awaited();
-    return phase == Phase.RUNNING
-            && barrier != null
-            && !late.isEmpty()
-            && timer.millisOverdue() > 2_000
-        ? "epoch "
-            + barrier.epoch()
-            + " is waiting for "
-            + gauges().stream()
-                .filter(it -> it.busiest() >= SATURATED)
-                .findFirst()
-                .map(it -> it.operator() + ", which is overloaded, on ")
-                .orElse("")
-            + late
-        : heldInput();
-  }
-
-  /** What holds a source comes first, since it may also be why an operator waits. */
-  private @Nullable String heldInput() {
-    return phase != Phase.RUNNING
-        ? null
-        : gauges().stream()
-            .sorted(Comparator.comparing(it -> !version.plan().isSource(it.operator())))
-            .map(OperatorGauge::held)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    var holdups = new Holdups(version.plan(), gauges());
+    return barrier == null
+        ? holdups.first(0, List.of(), 0)
+        : holdups.first(barrier.epoch(), checkpoints.awaited(), timer.millisOverdue());
   }
 
   /** The entry that commits the epoch after {@code history}'s last, once every node has it. */
