@@ -631,7 +631,7 @@ final class DiskCache {
     }
 
     private void keep(Outline.Draft draft, double heat) {
-      var file = new CachedRun(UUID.randomUUID() + OUTLINE_SUFFIX, draft.content().length);
+      var file = new CachedRun(UUID.randomUUID() + OUTLINE_SUFFIX, draft.content().remaining());
       file.users = 1;
       file.credit = Math.max(1, heat);
       synchronized (DiskCache.this) {
@@ -642,7 +642,7 @@ final class DiskCache {
         runs.put(file.file, file);
         run.outline = new CachedOutline(file, draft.readFrom().apply(new CachedFile(file)));
       }
-      fill(file, channel -> writeAll(channel, ByteBuffer.wrap(draft.content())));
+      fill(file, channel -> writeAll(channel, draft.content()));
     }
 
     /**

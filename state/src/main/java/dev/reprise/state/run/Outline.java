@@ -3,6 +3,7 @@ package dev.reprise.state.run;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public final class Outline {
   private static final int READ_BYTES = 4 << 20;
 
   /** An outline that is not on the disk yet. */
-  public record Draft(byte[] content, Function<RunSource, Outline> readFrom) {}
+  public record Draft(ByteBuffer content, Function<RunSource, Outline> readFrom) {}
 
   private final RunSource file;
 
@@ -62,7 +63,7 @@ public final class Outline {
     }
     indexes.write(prints.array(), 0, prints.size());
     starts[2 * partitions] = indexes.size();
-    return new Draft(indexes.toArray(), file -> new Outline(file, starts));
+    return new Draft(ByteBuffer.wrap(indexes.toArray()), file -> new Outline(file, starts));
   }
 
   private static void writePrints(
