@@ -118,7 +118,7 @@ class JoinsTest {
   @CsvSource({"1, 0, 1", "2, 1, 1"})
   void aLoneRecordIsSweptWithItsPartnerButMoreGoOnTime(int rights, int early, int later) {
     try (var test =
-        TestPipeline.of(() -> joining((a, b) -> a.join(b, ZERO, ofMillis(1000)), 0, false))) {
+        TestPipeline.of(() -> joining((a, b) -> a.join(b, ZERO, ofMillis(900)), 0, false))) {
       test.send("a", new Event(0, "k", 1));
       for (int i = 0; i < rights; i++) {
         test.send("b", new Event(i, "k", 2));
