@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What generated code calls by name to read and write a value in its {@link OwnForm}. */
+@SuppressWarnings("NonApiType") // The exact class spares each call a look-up.
 public final class OwnParts {
   /** A damaged count must not take much memory. */
   private static final int MAX_FIRST_ROOM = 1024;
