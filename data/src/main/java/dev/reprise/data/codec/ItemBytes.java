@@ -1,10 +1,10 @@
 package dev.reprise.data.codec;
 
 import dev.reprise.data.bytes.ByteReader;
-import dev.reprise.data.record.Keys;
 import dev.reprise.types.EditedItems;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +55,9 @@ final class ItemBytes implements EditedItems.Stored {
 
   /** Each item takes a byte at least. */
   private static int slot(int count, byte[] array, int from) {
-    return (int) (Keys.hash(array, from, Math.min(count, HASHED_BYTES)) + count)
-        & (LATEST.length - 1);
+    var hash = new CRC32C();
+    hash.update(array, from, Math.min(count, HASHED_BYTES));
+    return (int) (hash.getValue() + count) & (LATEST.length - 1);
   }
 
   int length() {
