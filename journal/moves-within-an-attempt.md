@@ -49,3 +49,18 @@ The leader's state between two barriers turned out to be small: the seats, the a
 `Restlessness` moves one task, one node's tasks or half of all, at random. It gains nothing, and is off unless `-Dreprise.restlessMillis` is set. It is in the product so that the simulation, the fault harness and any test of real nodes can use the same moves.
 
 `TaskMovesTest` has 13 steps, 4 victims and 7 faults, and also loses the message that begins each step. Only the loss of a counted report costs a restart.
+Nine guards were then taken out one at a time. The tests missed two, the repeating of a failure to the next leader and the replacing of a share whose stop was lost, so each got a test.
+
+These runs were on a busy machine. Every promise held in each.
+
+| Run | Faults | Moves | Epochs | Gaps, all from killed nodes |
+|---|---|---|---|---|
+| `faults/run --only 'tasks move'` on a directory, twice | 25 | 131 | 918 | 3 |
+| `faults/run --restless 1` on a directory, any fault | 16 | 502 | 1,014 | 1 |
+| `faults/run --restless 1 --only 'tasks move\|drain'` on S3 | 6 | 192 | 358 | 0 |
+| `faults/kafka/run faults`, restless | Every kind | 90 | 134 | 3 |
+
+Two more rounds on S3 were stopped for lack of time before their last checks, and had reported nothing by then.
+
+Three nodes of 0.6.0 were also rolled to this release under a small live load, and rolled again at level 7. The first roll restarted the pipeline three times and the second never, with no gap in either.
+A node that came back was named in a barrier 0.9 to 1.2 s after it had joined. A handover took 0.1 s from one leader's resignation to the next one's first message.
