@@ -18,8 +18,8 @@ enum Ailment {
   SLOW_DISK,
   SLOW_UPLOADS;
 
-  /** At over half its peers' speed, a node does more good than harm. */
-  private static final double SLOWER_PROCESSOR = 2.5;
+  /** At over a third of its peers' speed, a node does good with the few tasks that it is left. */
+  private static final double SLOWER_PROCESSOR = 3;
 
   /** Where most nodes get less than this, what each gets from moment to moment is chance. */
   private static final double STARVED = 0.25;
