@@ -79,6 +79,10 @@ final class TaskMeter {
     return events;
   }
 
+  synchronized long busyNanos(long now) {
+    return spent(Activity.BUSY, now);
+  }
+
   synchronized OperatorGauge read(
       String operator, int task, boolean behind, @Nullable String held, boolean live, long now) {
     var totals =

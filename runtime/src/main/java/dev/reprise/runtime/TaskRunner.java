@@ -838,7 +838,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   final TaskWork work() {
     Long backlog = this instanceof SourceRunner source ? source.backlog() : null;
-    return new TaskWork(self.id(), meter.events(), carriedNanos.sum(), backlog);
+    return new TaskWork(
+        self.id(), meter.events(), carriedNanos.sum(), backlog, meter.busyNanos(System.nanoTime()));
   }
 
   /** Whether its thread has work, as opposed to waiting or having ended. */

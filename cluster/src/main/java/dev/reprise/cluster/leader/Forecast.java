@@ -15,6 +15,12 @@ final class Forecast {
    */
   private static final double LEAST_LOAD = 0.5;
 
+  /**
+   * Near saturation, the share of their time that tasks wait rises so many times as fast as load.
+   */
+  private static final double RISE_OF_WAITS = 3;
+
+  private final double weightOfWaiting;
   private final Speeds speeds;
   private final boolean measured;
   private final double padding;
@@ -25,8 +31,9 @@ final class Forecast {
   private final Map<String, Map<Member, Double>> loadsByOperator = new HashMap<>();
   private final Map<String, Double> shareOfOperator = new HashMap<>();
 
-  Forecast(Workload work, List<Member> team) {
-    speeds = new Speeds(work);
+  Forecast(Workload work, List<Member> team, double weightOfWaiting) {
+    this.weightOfWaiting = weightOfWaiting;
+    speeds = new Speeds(work, weightOfWaiting);
     // Nodes that take turns on the same cores would only hand each other their waits.
     measured = !work.sharedCores();
     owners = new ArrayList<>(work.seating().nodeOfTask());
@@ -55,6 +62,18 @@ final class Forecast {
   /** What a task adds to a node's load. */
   double load(Plan.Task task, Member node) {
     return cores(task, node) / node.cores();
+  }
+
+  /**
+   * A node's load with one task more. Its other tasks then wait longer too, but at worst as long as
+   * those of the node that gave it.
+   */
+  double loadWith(Plan.Task task, Member node) {
+    double added = load(task, node);
+    double asCrowded = Math.max(1, speeds.crowding(owner(task)) / speeds.crowding(node));
+    return Math.min(
+        (load(node) + added) * asCrowded,
+        load(node) + added * (1 + RISE_OF_WAITS * weightOfWaiting));
   }
 
   /** The load that a node would have if it had as much of every operator as of this one. */

@@ -8,6 +8,7 @@ import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Request;
 import dev.reprise.protocol.Roster;
 import dev.reprise.protocol.Seating;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Seats;
@@ -195,7 +196,9 @@ final class MovePolicy {
     step = null;
     if (work != null && reason == null && attempt.canMove() && !attempt.isMoving()) {
       List<Member> team = seater.team(history, attempt.seating(), weight.width(work.plan()));
-      step = steps.next(work, team, heirs, Math.min(passedMillis, 2 * MEASURE_MILLIS) / 1e3);
+      boolean behind = attempt.gauges().stream().anyMatch(OperatorGauge::behind);
+      step =
+          steps.next(work, team, heirs, behind, Math.min(passedMillis, 2 * MEASURE_MILLIS) / 1e3);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * <p>A step gives a keyed task to its heir, or a source's task to any node. Its <i>gap</i> is how
  * far the taker's load would then still be below the giver's load of now. Gaps add up over time to
  * a node's <i>strain</i>, so a wide one is acted on at once, a narrow one if it lasts, and noise
- * never. Then steps are taken while they have a gap, and all is measured again.
+ * never. Then steps are taken while they have a gap, and all is measured again. A node that must
+ * give back what it has just taken shows that the noise is greater than was thought.
  *
  * <p>journal/balancing-by-small-steps.md has the figures behind each constant.
  */
@@ -34,6 +36,18 @@ final class SmallSteps {
 
   /** The strain at which tasks move: a gap, less the noise, times the seconds that it lasted. */
   private static final double BEARABLE = 0.25;
+
+  /** How much more is put down to noise after each move from a node that had just taken tasks. */
+  private static final double DOUBT = 0.03;
+
+  /** A move counts as recent for this long, and doubt fades over four times that. */
+  private static final double RECENT_SECONDS = 30;
+
+  /**
+   * How much dearer tasks count for if they always wait for a core, while input has a backlog.
+   * Without one, their waits do no harm.
+   */
+  private static final double WEIGHT_OF_WAITING = 0.5;
 
   /** A task with less than this share of the mean cost is not worth a move. */
   private static final double LEAST_SIZE = 0.1;
@@ -67,35 +81,66 @@ final class SmallSteps {
 
   private record Step(Plan.Task task, Member from, Member to, Price price, double gap) {}
 
-  /** A better seating, and the reason that `status` gives for it. */
-  record Move(Seating seating, String why) {}
+  /** A better seating, and the node that it relieves most. */
+  record Move(Seating seating, Member relieved, String why) {}
 
   private final Map<Member, Double> strains = new HashMap<>();
+
+  /** The seconds since each node last took a task. */
+  private final Map<Member, Double> sinceTaking = new HashMap<>();
+
   private @Nullable Seating seating;
+  private @Nullable Move proposed;
+  private double doubt;
+
+  /** The share of the last second or two for which input has had a backlog. */
+  private double backlogged;
 
   /**
    * The move to make now, if any. Call it about once a second.
    *
    * @param team the nodes that are to share the tasks, whether or not they have any yet
+   * @param behind whether input has a backlog
    * @param seconds since the last call
    */
-  @Nullable Move next(Workload work, List<Member> team, Homes homes, double seconds) {
+  @Nullable Move next(
+      Workload work, List<Member> team, Homes homes, boolean behind, double seconds) {
     if (!work.seating().equals(seating)) {
-      seating = work.seating();
-      strains.clear();
+      noteMove(work.seating());
     }
-    var round = new Round(work, team, homes);
+    sinceTaking.replaceAll((_, since) -> since + seconds);
+    sinceTaking.values().removeIf(since -> since > RECENT_SECONDS);
+    doubt *= Math.exp(-seconds / (4 * RECENT_SECONDS));
+    backlogged = (backlogged + (behind ? 1 : 0)) / 2;
+    var forecast = new Forecast(work, team, WEIGHT_OF_WAITING * backlogged);
+    var round = new Round(work.plan(), forecast, team, homes);
     Map<Member, Double> gaps = new HashMap<>();
     round.possible().forEach(step -> gaps.merge(step.from, step.gap, Math::max));
     for (Member node : work.seating().nodes()) {
-      double added = (gaps.getOrDefault(node, 0.0) - NOISE) * seconds;
+      double added = (gaps.getOrDefault(node, 0.0) - NOISE - doubt) * seconds;
       strains.put(node, Math.clamp(strains.getOrDefault(node, 0.0) + added, 0, BEARABLE));
     }
     LOG.atDebug().log(() -> round.describe(strains));
-    if (!strains.containsValue(BEARABLE)) {
-      return null;
+    proposed = strains.containsValue(BEARABLE) ? move(work.seating(), round, homes) : null;
+    return proposed;
+  }
+
+  private void noteMove(Seating next) {
+    if (seating != null && proposed != null && proposed.seating.equals(next)) {
+      doubt += sinceTaking.containsKey(proposed.relieved) ? DOUBT : 0;
+      for (Member node : next.nodes()) {
+        if (!seating.tasksOf(node).containsAll(next.tasksOf(node))) {
+          sinceTaking.put(node, 0.0);
+        }
+      }
     }
-    List<Member> owners = new ArrayList<>(work.seating().nodeOfTask());
+    seating = next;
+    strains.clear();
+  }
+
+  /** Takes all of a round's steps, but for those whose heirs must first be warmed. */
+  private static @Nullable Move move(Seating from, Round round, Homes homes) {
+    List<Member> owners = new ArrayList<>(from.nodeOfTask());
     Step first = null;
     for (Step step; (step = round.take()) != null; ) {
       if (step.price == Price.COLD) {
@@ -108,13 +153,14 @@ final class SmallSteps {
     if (first == null) {
       return null;
     }
-    Set<Member> inOrder = new LinkedHashSet<>(work.seating().nodes());
+    Set<Member> inOrder = new LinkedHashSet<>(from.nodes());
     inOrder.addAll(owners);
     inOrder.retainAll(Set.copyOf(owners));
     List<Member> nodes = List.copyOf(inOrder);
     return new Move(
         new Seating(nodes, owners.stream().map(nodes::indexOf).toList()),
-        work.seating().nodes().contains(first.to)
+        first.from,
+        from.nodes().contains(first.to)
             ? first.from + " had more than its share"
             : "more nodes became available");
   }
@@ -127,11 +173,12 @@ final class SmallSteps {
     private final Map<Integer, Member> heirs = new HashMap<>();
     private final Map<Integer, Price> prices = new HashMap<>();
     private final Map<Member, Double> gained = new HashMap<>();
+    private final Set<Member> givers = new HashSet<>();
 
-    Round(Workload work, List<Member> team, Homes homes) {
+    Round(Plan plan, Forecast forecast, List<Member> team, Homes homes) {
       this.team = team;
-      forecast = new Forecast(work, team);
-      unmoved = new ArrayList<>(work.plan().tasks());
+      this.forecast = forecast;
+      unmoved = new ArrayList<>(plan.tasks());
       unmoved.removeIf(task -> forecast.size(task) < LEAST_SIZE);
       Set<Member> members = Set.copyOf(team);
       for (Plan.Task task : unmoved) {
@@ -170,7 +217,7 @@ final class SmallSteps {
         Price price = prices.get(task.id());
         if (price != null && forecast.tasksOn(from) > 1) {
           for (Member to : heirs.get(task.id()) instanceof Member heir ? List.of(heir) : idlest) {
-            double gap = forecast.load(from) - forecast.load(to) - forecast.load(task, to);
+            double gap = forecast.load(from) - forecast.loadWith(task, to);
             if (gap > NOISE / 2 && hasRoom(to)) {
               steps.add(new Step(task, from, to, price, gap));
             }
@@ -180,9 +227,12 @@ final class SmallSteps {
       return steps;
     }
 
-    /** A new node may be very slow, so none much more than doubles its load in one round. */
+    /**
+     * A new node may be very slow, so none much more than doubles its load in one round. One that
+     * has given a task takes none, as such an exchange is finer than the measurements.
+     */
     private boolean hasRoom(Member node) {
-      return 2 * gained.getOrDefault(node, 0.0) <= forecast.load(node);
+      return !givers.contains(node) && 2 * gained.getOrDefault(node, 0.0) <= forecast.load(node);
     }
 
     @Nullable Step take() {
@@ -190,6 +240,7 @@ final class SmallSteps {
       if (best != null) {
         unmoved.removeIf(task -> task.id() == best.task.id());
         gained.merge(best.to, forecast.load(best.task, best.to), Double::sum);
+        givers.add(best.from);
         forecast.move(best.task, best.to);
       }
       return best;

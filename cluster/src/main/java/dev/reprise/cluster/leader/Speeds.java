@@ -13,6 +13,9 @@ import java.util.Map;
  *
  * <p>A task is never a witness of its own node's speed. One with dear events would otherwise make
  * each node that it came to look slow, and be moved on for ever.
+ *
+ * <p>Live tasks spend spare time on smaller batches, so nodes with room and nodes without can all
+ * be over 90% busy. Their tasks' waits for a core tell them apart, and can count as a cost.
  */
 final class Speeds {
   /** Each node is credited with this much work at the usual speed, so that little proves little. */
@@ -31,32 +34,63 @@ final class Speeds {
     }
   }
 
+  private final double weightOfWaiting;
   private final List<Member> owners;
+  private final List<Rate> rates;
   private final Effort[] ofTask;
   private final Map<Member, Effort> ofNode = new HashMap<>();
 
-  Speeds(Workload work) {
+  /** The mean of its tasks' waits, in which each counts for the cores that it takes. */
+  private final Map<Member, Double> waits = new HashMap<>();
+
+  /** Tasks that always wait count as dearer by the share {@code weightOfWaiting}. */
+  Speeds(Workload work, double weightOfWaiting) {
+    this.weightOfWaiting = weightOfWaiting;
     owners = work.seating().nodeOfTask();
     ofTask = new Effort[owners.size()];
+    rates = work.tasks();
+    Map<Member, Double> cores = new HashMap<>();
+    for (int task = 0; task < ofTask.length; task++) {
+      Rate rate = rates.get(task);
+      cores.merge(owners.get(task), rate.cores(), Double::sum);
+      waits.merge(owners.get(task), rate.cores() * rate.waiting(), Double::sum);
+    }
+    waits.replaceAll((node, sum) -> sum / (PRIOR_CORES + cores.getOrDefault(node, 0.0)));
     for (Plan.Operator operator : work.plan().operators()) {
-      double usual = usualCost(work.of(operator));
-      for (Plan.Task task : work.plan().tasks(operator.name())) {
-        Rate rate = work.tasks().get(task.id());
+      List<Plan.Task> tasks = work.plan().tasks(operator.name());
+      double usual = usualCost(tasks);
+      for (Plan.Task task : tasks) {
+        double taken = cost(task);
+        double events = rates.get(task.id()).events();
         // A task with few events spends its time on barriers, and one with many has them cheaply.
-        double expected = Math.clamp(rate.events() * usual, rate.cores() / 5, rate.cores() * 5);
-        ofTask[task.id()] = new Effort(rate.events() > 0 ? expected : rate.cores(), rate.cores());
+        double expected = events > 0 ? Math.clamp(events * usual, taken / 5, taken * 5) : taken;
+        ofTask[task.id()] = new Effort(expected, taken);
         Member owner = owners.get(task.id());
         ofNode.put(owner, effort(owner).plus(ofTask[task.id()], 1));
       }
     }
   }
 
-  /** The median of the core-seconds that the tasks take for an event. */
-  private static double usualCost(List<Rate> tasks) {
+  private double cost(Plan.Task task) {
+    return rates.get(task.id()).cores() * crowding(owners.get(task.id()));
+  }
+
+  /** How many times their cores a node's tasks count for, because of their waits. */
+  double crowding(Member node) {
+    return 1 + weightOfWaiting * waits(node);
+  }
+
+  /** The share of their time for which a node's tasks have work but no core. */
+  double waits(Member node) {
+    return waits.getOrDefault(node, 0.0);
+  }
+
+  /** The median of what the tasks take for an event. */
+  private double usualCost(List<Plan.Task> tasks) {
     double[] costs =
         tasks.stream()
-            .filter(rate -> rate.events() > 0)
-            .mapToDouble(rate -> rate.cores() / rate.events())
+            .filter(task -> rates.get(task.id()).events() > 0)
+            .mapToDouble(task -> cost(task) / rates.get(task.id()).events())
             .sorted()
             .toArray();
     return costs.length == 0 ? 0 : costs[(costs.length - 1) / 2];
@@ -66,7 +100,7 @@ final class Speeds {
     return ofNode.getOrDefault(node, Effort.PRIOR);
   }
 
-  /** The cores that a task would take on a node, which need have no task yet. */
+  /** The cores that a task would count for on a node, which need have no task yet. */
   double coresOn(Member node, int task) {
     Effort own = ofTask[task];
     Member owner = owners.get(task);

@@ -36,11 +36,14 @@ final class WorkMeter {
       long millis = atMillis - lastMillis;
       if (last != null && millis > 0 && work.nanos() >= last.nanos()) {
         measuredMillis += millis;
+        double cores = (work.nanos() - last.nanos()) / 1e6 / millis;
+        double busy = (work.busyNanos() - last.busyNanos()) / 1e6 / millis;
         rate =
             rate.towards(
                 new Rate(
                     (work.events() - last.events()) * 1e3 / millis,
-                    (work.nanos() - last.nanos()) / 1e6 / millis),
+                    cores,
+                    Math.clamp(busy - cores, 0, 1)),
                 Math.expm1(-millis / AVERAGE_MILLIS)
                     / Math.expm1(-measuredMillis / AVERAGE_MILLIS));
       }
@@ -71,13 +74,14 @@ final class WorkMeter {
 
   /** Tasks have moved. */
   void reseat(Seating next) {
-    var speeds = new Speeds(latest());
+    var speeds = new Speeds(latest(), 0);
     List<Member> before = seating.nodeOfTask();
     List<Member> after = next.nodeOfTask();
     for (int id = 0; id < tasks.size(); id++) {
       Metered task = tasks.get(id);
       if (!before.get(id).equals(after.get(id))) {
-        task.rate = new Rate(task.rate.events(), speeds.coresOn(after.get(id), id));
+        Member to = after.get(id);
+        task.rate = new Rate(task.rate.events(), speeds.coresOn(to, id), speeds.waits(to));
         task.earlierOwnersEvents += task.last == null ? 0 : task.last.events();
         task.last = null;
       }
@@ -114,6 +118,10 @@ final class WorkMeter {
   private static TaskWork inAttempt(Metered task) {
     TaskWork last = Objects.requireNonNull(task.last);
     return new TaskWork(
-        last.task(), task.earlierOwnersEvents + last.events(), last.nanos(), last.backlog());
+        last.task(),
+        task.earlierOwnersEvents + last.events(),
+        last.nanos(),
+        last.backlog(),
+        last.busyNanos());
   }
 }

@@ -11,18 +11,24 @@ import java.util.List;
  * @param tasks by id
  */
 record Workload(Plan plan, Seating seating, boolean sharedCores, List<Rate> tasks) {
-  /** The events that a task handles in a second, and the share of a core that it takes. */
-  record Rate(double events, double cores) {
-    static final Rate NONE = new Rate(0, 0);
+  /**
+   * The events that a task handles in a second, and the share of a core that it takes.
+   *
+   * @param waiting the share of its time for which it has work but no core
+   */
+  record Rate(double events, double cores, double waiting) {
+    static final Rate NONE = new Rate(0, 0, 0);
 
     Rate plus(Rate other) {
-      return new Rate(events + other.events, cores + other.cores);
+      return new Rate(events + other.events, cores + other.cores, waiting + other.waiting);
     }
 
     /** The rate that lies this share of the way to another. */
     Rate towards(Rate other, double share) {
       return new Rate(
-          events + share * (other.events - events), cores + share * (other.cores - cores));
+          events + share * (other.events - events),
+          cores + share * (other.cores - cores),
+          waiting + share * (other.waiting - waiting));
     }
   }
 

@@ -66,6 +66,7 @@ final class FluidCluster implements SmallSteps.Homes {
   private final Map<Member, Machine> machines = new HashMap<>();
   private final double[] doneEvents;
   private final double[] doneSeconds;
+  private final double[] busySeconds;
   private final long[] movedAt;
   private final long[] warmAt;
   private WorkMeter meter;
@@ -109,6 +110,7 @@ final class FluidCluster implements SmallSteps.Homes {
     Arrays.fill(events, 1e5);
     doneEvents = new double[count];
     doneSeconds = new double[count];
+    busySeconds = new double[count];
     movedAt = new long[count];
     Arrays.fill(movedAt, -COLD_MILLIS);
     warmAt = new long[count];
@@ -173,7 +175,7 @@ final class FluidCluster implements SmallSteps.Homes {
       if (now % 1_000 == 0) {
         team.forEach(node -> machines.get(node).nextSecond());
         if (balances && moving == null && meter.workload() instanceof Workload work) {
-          SmallSteps.Move move = steps.next(work, team, this, 1);
+          SmallSteps.Move move = steps.next(work, team, this, backlog > 0.1 * arriving, 1);
           moving = move == null ? null : move.seating();
           moveAt = moving == null ? moveAt : now + MOVE_MILLIS;
         }
@@ -187,7 +189,7 @@ final class FluidCluster implements SmallSteps.Homes {
     for (int id = 0; id < costs.length; id++) {
       if (!before.get(id).equals(after.get(id))) {
         movedAt[id] = now;
-        doneEvents[id] = doneSeconds[id] = 0;
+        doneEvents[id] = doneSeconds[id] = busySeconds[id] = 0;
         movedTasks++;
       }
     }
@@ -226,19 +228,29 @@ final class FluidCluster implements SmallSteps.Homes {
       double load = needs[place] * done / seconds;
       double shown =
           (load + SLACK_SPENT * Math.min(1, 5 * load) * (1 - load)) * (1 + machine.jitter);
-      meter(place, machine, ofTask, done, load == 0 ? 0 : Math.min(1, shown) / load);
+      double waiting = Math.min(0.7, 0.6 * Math.pow(load * (1 + machine.jitter), 4));
+      meter(place, machine, ofTask, done, load == 0 ? 0 : Math.min(1, shown) / load, waiting);
     }
   }
 
-  private void meter(int place, Machine machine, double[] ofTask, double done, double inflation) {
+  private void meter(
+      int place, Machine machine, double[] ofTask, double done, double inflation, double waiting) {
     List<TaskWork> work = new ArrayList<>();
     for (int id = 0; id < costs.length; id++) {
       if (seating.places().get(id) == place) {
         // A host's turn falls on whichever task has the core.
         double luck = (0.2 + machine.stolen) * random.nextGaussian();
         doneEvents[id] += events[id] * done;
-        doneSeconds[id] += ofTask[id] * done * inflation * (1 + luck);
-        work.add(new TaskWork(id, (long) doneEvents[id], (long) (1e9 * doneSeconds[id]), null));
+        double seconds = ofTask[id] * done * inflation * (1 + luck);
+        doneSeconds[id] += seconds;
+        busySeconds[id] += seconds + waiting * TICK_MILLIS / 1e3;
+        work.add(
+            new TaskWork(
+                id,
+                (long) doneEvents[id],
+                (long) (1e9 * doneSeconds[id]),
+                null,
+                (long) (1e9 * busySeconds[id])));
       }
     }
     if (now % 1_000 == machine.reportsAt) {
