@@ -16,9 +16,10 @@ final class Forecast {
   private static final double LEAST_LOAD = 0.5;
 
   /**
-   * Near saturation, the share of their time that tasks wait rises so many times as fast as load.
+   * Near saturation, the share of their time that tasks wait rises about so many times as fast as
+   * load.
    */
-  private static final double RISE_OF_WAITS = 3;
+  private static final double RISE_OF_WAITS = 2;
 
   private final double weightOfWaiting;
   private final Speeds speeds;

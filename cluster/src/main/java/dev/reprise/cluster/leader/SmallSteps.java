@@ -37,8 +37,11 @@ final class SmallSteps {
   /** The strain at which tasks move: a gap, less the noise, times the seconds that it lasted. */
   private static final double BEARABLE = 0.25;
 
-  /** How much more is put down to noise after each move from a node that had just taken tasks. */
-  private static final double DOUBT = 0.03;
+  /**
+   * The most that doubt adds to the noise. Each move from a node that had recently taken tasks
+   * raises it a third of the way there.
+   */
+  private static final double MOST_DOUBT = 0.1;
 
   /** A move counts as recent for this long, and doubt fades over four times that. */
   private static final double RECENT_SECONDS = 30;
@@ -107,6 +110,7 @@ final class SmallSteps {
       Workload work, List<Member> team, Homes homes, boolean behind, double seconds) {
     if (!work.seating().equals(seating)) {
       noteMove(work.seating());
+      return null; // The last second's readings are from before the move.
     }
     sinceTaking.replaceAll((_, since) -> since + seconds);
     sinceTaking.values().removeIf(since -> since > RECENT_SECONDS);
@@ -127,7 +131,7 @@ final class SmallSteps {
 
   private void noteMove(Seating next) {
     if (seating != null && proposed != null && proposed.seating.equals(next)) {
-      doubt += sinceTaking.containsKey(proposed.relieved) ? DOUBT : 0;
+      doubt += sinceTaking.containsKey(proposed.relieved) ? (MOST_DOUBT - doubt) / 3 : 0;
       for (Member node : next.nodes()) {
         if (!seating.tasksOf(node).containsAll(next.tasksOf(node))) {
           sinceTaking.put(node, 0.0);

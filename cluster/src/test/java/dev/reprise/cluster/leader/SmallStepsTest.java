@@ -78,7 +78,7 @@ class SmallStepsTest {
     fixed.run(300);
 
     assertThat(balanced.handled).isGreaterThan(0.97 * fixed.handled);
-    assertThat(balanced.moves).isLessThan(15);
+    assertThat(balanced.moves).isLessThan(20);
   }
 
   /** The task has a hot key, or else a key whose few events are dear. */

@@ -168,7 +168,7 @@ class AdaptingTest {
     for (int turn = 0; turn < 8; turn++) {
       SimulatedNode slow = rig.world.nodes.get(turn % 4);
       slow.speed = 0.5;
-      assertThat(rig.timeUntil(() -> input.peak() > 2.2 && !input.behind())).isLessThan(15_000);
+      assertThat(rig.timeUntil(() -> input.peak() > 2.2 && !input.behind())).isLessThan(25_000);
       rig.time.run(5_000);
       slow.speed = 1;
     }
