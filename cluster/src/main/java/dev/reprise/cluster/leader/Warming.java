@@ -225,8 +225,8 @@ final class Warming {
       keeper.warmth = answer.warmth();
       keeper.compiling = answer.compiling();
       keeper.list = answer.warmth() == null ? 0 : keeper.list;
-      if (answer.warmth() instanceof Warmth warmth) {
-        strikeOffFetched(keeper, answer.list(), warmth.missingBytes());
+      if (keeper.warmth != null) {
+        strikeOffFetched(keeper, answer.list(), keeper.warmth.missingBytes());
       }
     }
   }
