@@ -164,10 +164,12 @@ final class Heirs implements SmallSteps.Homes {
 
   private List<Charge> charges(Seats seats, Plan.Task task) {
     List<Charge> charges = new ArrayList<>();
-    if (fit(seats.owner(task)) instanceof Member owner) {
+    Member owner = fit(seats.owner(task));
+    if (owner != null) {
       charges.add(Charge.nothingNew(owner));
     }
-    if (fit(seats.heir(task)) instanceof Member heir) {
+    Member heir = fit(seats.heir(task));
+    if (heir != null) {
       if (waiting.get(task.id())) {
         charges.add(Charge.nothingNew(heir));
       } else if (isBehind() && context.now() >= wantedUntil.getOrDefault(task.id(), 0L)) {
@@ -190,9 +192,10 @@ final class Heirs implements SmallSteps.Homes {
 
   @Override
   public boolean isWarm(Plan.Task task) {
+    Member heir = heir(task);
     return small
         || (warming.listed(number)
-            && heir(task) instanceof Member heir
+            && heir != null
             && warming.lackingBytes(heir, task) <= Preparation.NEARLY_WARM_BYTES);
   }
 

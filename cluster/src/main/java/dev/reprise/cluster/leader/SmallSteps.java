@@ -186,9 +186,10 @@ final class SmallSteps {
       unmoved.removeIf(task -> forecast.size(task) < LEAST_SIZE);
       Set<Member> members = Set.copyOf(team);
       for (Plan.Task task : unmoved) {
+        Member heir = homes.heir(task);
         if (task.operator().kind() == Plan.Kind.SOURCE) {
           prices.put(task.id(), Price.SOURCE);
-        } else if (homes.heir(task) instanceof Member heir && members.contains(heir)) {
+        } else if (heir != null && members.contains(heir)) {
           heirs.put(task.id(), heir);
           prices.put(task.id(), homes.isWarm(task) ? Price.WARM : Price.COLD);
         }
@@ -220,7 +221,8 @@ final class SmallSteps {
         Member from = forecast.owner(task);
         Price price = prices.get(task.id());
         if (price != null && forecast.tasksOn(from) > 1) {
-          for (Member to : heirs.get(task.id()) instanceof Member heir ? List.of(heir) : idlest) {
+          Member heir = heirs.get(task.id());
+          for (Member to : heir != null ? List.of(heir) : idlest) {
             double gap = forecast.load(from) - forecast.loadWith(task, to);
             if (gap > NOISE / 2 && hasRoom(to)) {
               steps.add(new Step(task, from, to, price, gap));

@@ -95,10 +95,10 @@ final class Succession {
     return new Seats(
         List.copyOf(places.keySet()),
         column(seating.places()::get),
-        column(id ->
-            heirs[id] instanceof Member heir
-                ? places.getOrDefault(heir.address(), Seats.NOBODY)
-                : Seats.NOBODY));
+        column(id -> {
+          Member heir = heirs[id];
+          return heir == null ? Seats.NOBODY : places.getOrDefault(heir.address(), Seats.NOBODY);
+        }));
   }
 
   private void leaveWholeShares(List<Member> spares, Function<Member, @Nullable Member> relief) {
@@ -144,7 +144,8 @@ final class Succession {
 
   private void name(Plan.Task task, @Nullable Member heir) {
     Member owner = owners.get(task.id());
-    if (heirs[task.id()] instanceof Member last) {
+    Member last = heirs[task.id()];
+    if (last != null) {
       bequests.merge(List.of(owner, last), -1, Integer::sum);
     }
     if (heir != null) {
@@ -163,7 +164,8 @@ final class Succession {
       this.tasks = tasks;
       for (Plan.Task task : tasks) {
         owned.merge(owners.get(task.id()), 1, Integer::sum);
-        if (heirs[task.id()] instanceof Member heir) {
+        Member heir = heirs[task.id()];
+        if (heir != null) {
           inherited.merge(heir, 1, Integer::sum);
         }
       }
@@ -236,7 +238,8 @@ final class Succession {
 
     /** A spare has none, since it keeps whole shares. */
     private double levelOfHeir(Plan.Task task) {
-      return heirs[task.id()] instanceof Member heir && team.containsKey(heir.address())
+      Member heir = heirs[task.id()];
+      return heir != null && team.containsKey(heir.address())
           ? (count(heir) - 0.5) / heir.cores()
           : 0;
     }
@@ -246,7 +249,8 @@ final class Succession {
     }
 
     private void rename(Plan.Task task, Member heir) {
-      if (heirs[task.id()] instanceof Member last) {
+      Member last = heirs[task.id()];
+      if (last != null) {
         inherited.merge(last, -1, Integer::sum);
       }
       inherited.merge(heir, 1, Integer::sum);

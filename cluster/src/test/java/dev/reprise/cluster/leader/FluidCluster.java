@@ -174,7 +174,8 @@ final class FluidCluster implements SmallSteps.Homes {
       }
       if (now % 1_000 == 0) {
         team.forEach(node -> machines.get(node).nextSecond());
-        if (balances && moving == null && meter.workload() instanceof Workload work) {
+        Workload work = meter.workload();
+        if (balances && moving == null && work != null) {
           SmallSteps.Move move = steps.next(work, team, this, backlog > 0.1 * arriving, 1);
           moving = move == null ? null : move.seating();
           moveAt = moving == null ? moveAt : now + MOVE_MILLIS;

@@ -93,7 +93,8 @@ class HeirsTest {
     rig = new Rig(1, 3);
     rig.world.runBytes = 20_000_000;
     rig.world.leastRunsMerged = 1_000;
-    ModelLoad input = rig.world.input = new ModelLoad(rig.world, 1);
+    var input = new ModelLoad(rig.world, 1);
+    rig.world.input = input;
     ledger = rig.start("p", 6);
     rig.time.run(50_000);
     SimulatedNode lost = rig.except(rig.leader("p")).getFirst();
