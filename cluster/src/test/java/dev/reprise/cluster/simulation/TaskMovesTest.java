@@ -46,6 +46,7 @@ class TaskMovesTest {
     APPOINT(it -> it instanceof ControlMessage.Orders orders && !orders.lead().isEmpty()),
     LEAD(it -> it instanceof ControlMessage.Steer steer && steer.handovers() > 0);
 
+    @SuppressWarnings("ImmutableEnumChecker") // Each is a lambda with no state.
     final Predicate<ControlMessage> begins;
 
     Step(Predicate<ControlMessage> begins) {
@@ -144,7 +145,13 @@ class TaskMovesTest {
     }
 
     void strike(Blow blow, Victim victim) {
-      SimulatedNode node = List.of(leader, oldOwner, newOwner, bystander).get(victim.ordinal());
+      SimulatedNode node =
+          switch (victim) {
+            case LEADER -> leader;
+            case OLD_OWNER -> oldOwner;
+            case NEW_OWNER -> newOwner;
+            case BYSTANDER -> bystander;
+          };
       rig.time.note(blow, victim, node);
       switch (blow) {
         case KILL, POWER_LOSS -> world.kill(node, blow == Blow.POWER_LOSS);
@@ -178,10 +185,10 @@ class TaskMovesTest {
   @ParameterizedTest
   @EnumSource
   void aFaultAtAStepCostsAtMostTimeAndTheLogsOfADeadNode(Step step) {
-    long seed = 0;
+    long seed = 100L * List.of(Step.values()).indexOf(step);
     for (Victim victim : Victim.values()) {
       for (Blow blow : Blow.values()) {
-        var stage = new Stage(++seed + 100L * step.ordinal(), INPUT_MILLIS);
+        var stage = new Stage(++seed, INPUT_MILLIS);
         stage.moveUntil(step, false, () -> stage.strike(blow, victim));
         stage.finish();
 
