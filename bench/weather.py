@@ -17,7 +17,7 @@ record = [[int(n) / 100 for n in line.split(',')] for line in open(o.record if '
 stolen = [[o.weather * row[(o.first + n) % len(row)] for n in range(o.nodes)] for row in record[o.start // 2:(o.start + o.seconds) // 2]]
 if len(stolen) < o.seconds // 2: sys.exit('the record has only %d s' % (2 * len(record)))
 size = o.nodes * o.cores / 16
-lab = Lab('instant', o.java, store_cores=CORES[:-o.nodes * o.cores], keep_logs=False, disk_gb=max(26, 7 * o.state_gb))
+lab = Lab('instant', o.java, store_cores=CORES[:-o.nodes * o.cores], keep_logs=False, disk_gb=6 * o.nodes + 5 * o.state_gb)
 start_node = lambda n, again=None: lab.node(CORES[o.cores * (n - o.nodes):][:o.cores], '512m', disk='6g', again=again)
 addresses = [start_node(n) for n in range(o.nodes)]
 lab.await_nodes()
