@@ -2,6 +2,7 @@ package dev.reprise.store;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
@@ -16,14 +17,15 @@ public final class FileTrees {
         Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
   }
 
-  /** Deletes a folder with all that is in it, if it exists. */
+  /** Deletes a folder with all that is in it, if it exists. Others may be deleting there too. */
   public static void delete(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      try (Stream<Path> files = Files.walk(folder)) {
-        for (Path file : files.toList().reversed()) {
-          Files.deleteIfExists(file);
+    if (Files.isDirectory(folder, LinkOption.NOFOLLOW_LINKS)) {
+      try (Stream<Path> files = Files.list(folder)) {
+        for (Path file : files.toList()) {
+          delete(file);
         }
       }
     }
+    Files.deleteIfExists(folder);
   }
 }
