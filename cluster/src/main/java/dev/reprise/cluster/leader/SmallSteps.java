@@ -116,7 +116,7 @@ final class SmallSteps {
     sinceTaking.values().removeIf(since -> since > RECENT_SECONDS);
     doubt *= Math.exp(-seconds / (4 * RECENT_SECONDS));
     backlogged = (backlogged + (behind ? 1 : 0)) / 2;
-    var forecast = new Forecast(work, team, WEIGHT_OF_WAITING * backlogged);
+    var forecast = new LoadForecast(work, team, WEIGHT_OF_WAITING * backlogged);
     var round = new Round(work.plan(), forecast, team, homes);
     Map<Member, Double> gaps = new HashMap<>();
     round.possible().forEach(step -> gaps.merge(step.from, step.gap, Math::max));
@@ -171,7 +171,7 @@ final class SmallSteps {
 
   /** The steps that are taken together, at one barrier. */
   private static final class Round {
-    private final Forecast forecast;
+    private final LoadForecast forecast;
     private final List<Member> team;
     private final List<Plan.Task> unmoved;
     private final Map<Integer, Member> heirs = new HashMap<>();
@@ -179,7 +179,7 @@ final class SmallSteps {
     private final Map<Member, Double> gained = new HashMap<>();
     private final Set<Member> givers = new HashSet<>();
 
-    Round(Plan plan, Forecast forecast, List<Member> team, Homes homes) {
+    Round(Plan plan, LoadForecast forecast, List<Member> team, Homes homes) {
       this.team = team;
       this.forecast = forecast;
       unmoved = new ArrayList<>(plan.tasks());

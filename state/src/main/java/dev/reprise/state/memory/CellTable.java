@@ -5,6 +5,7 @@ import static dev.reprise.state.run.Timer.NO_WAKE;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.state.memory.Page.Phase;
+import dev.reprise.state.offheap.Native;
 import dev.reprise.state.run.HashRange;
 import dev.reprise.state.run.StoredCell;
 import java.lang.foreign.Arena;

@@ -1,5 +1,6 @@
 package dev.reprise.state.memory;
 
+import dev.reprise.state.offheap.Native;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 

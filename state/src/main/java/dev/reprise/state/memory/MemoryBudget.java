@@ -1,5 +1,6 @@
 package dev.reprise.state.memory;
 
+import dev.reprise.state.offheap.Native;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;

@@ -3,6 +3,7 @@ package dev.reprise.state.memory;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.state.offheap.Native;
 import dev.reprise.state.run.Timer;
 import java.util.Arrays;
 

@@ -4,6 +4,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.state.offheap.Native;
 import org.jspecify.annotations.Nullable;
 
 /**

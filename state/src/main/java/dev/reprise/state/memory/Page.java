@@ -1,5 +1,7 @@
 package dev.reprise.state.memory;
 
+import dev.reprise.state.offheap.Native;
+
 /** A page of entries, laid end to end, or a larger block that holds one. */
 final class Page {
   enum Phase {

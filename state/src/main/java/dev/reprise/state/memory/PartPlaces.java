@@ -1,5 +1,6 @@
 package dev.reprise.state.memory;
 
+import dev.reprise.state.offheap.Native;
 import java.util.Arrays;
 
 /**

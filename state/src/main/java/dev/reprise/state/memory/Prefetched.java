@@ -2,6 +2,7 @@ package dev.reprise.state.memory;
 
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.state.offheap.Native;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 

@@ -2,6 +2,7 @@ package dev.reprise.state.memory;
 
 import static dev.reprise.state.memory.PagePool.PAGE_BYTES;
 
+import dev.reprise.state.offheap.Native;
 import java.lang.foreign.Arena;
 
 /**

@@ -3,6 +3,7 @@ package dev.reprise.state.memory;
 import static dev.reprise.state.memory.PagePool.PAGE_BYTES;
 import static dev.reprise.state.run.Timer.NO_WAKE;
 
+import dev.reprise.state.offheap.Native;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

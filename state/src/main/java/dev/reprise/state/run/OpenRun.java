@@ -1,6 +1,6 @@
 package dev.reprise.state.run;
 
-import dev.reprise.state.memory.SharedBlocks;
+import dev.reprise.state.offheap.SharedBlocks;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Function;

@@ -1,7 +1,7 @@
 package dev.reprise.state.run;
 
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.state.memory.SharedBlocks;
+import dev.reprise.state.offheap.SharedBlocks;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package dev.reprise.state.run;
 
-import dev.reprise.state.memory.SharedBlocks;
+import dev.reprise.state.offheap.SharedBlocks;
 import java.lang.ref.Cleaner;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;

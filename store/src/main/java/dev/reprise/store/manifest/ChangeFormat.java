@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a change is stored. A commit with many runs has a section for each task's, and one for its
- * {@link Departures}, so that neither a replay nor a sweep need read the rest. Any other change is
- * plain {@link VersionedJson}.
+ * {@link DepartedRuns}, so that neither a replay nor a sweep need read the rest. Any other change
+ * is plain {@link VersionedJson}.
  */
 final class ChangeFormat {
   /** With more runs than this in it or in the commit before, a commit has sections. */
@@ -31,7 +31,7 @@ final class ChangeFormat {
    *
    * @param departures those of its commit, if it has sections
    */
-  record Opened(Change change, BackgroundRead.@Nullable Read<Departures> departures) {}
+  record Opened(Change change, BackgroundRead.@Nullable Read<DepartedRuns> departures) {}
 
   /** A change as it is stored, and its bytes. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -44,7 +44,7 @@ final class ChangeFormat {
     boolean sections = level.get() >= SectionedJson.SINCE_LEVEL;
     List<TaskSnapshot> before = base.snapshots();
     List<Entry> entries = new ArrayList<>();
-    Departures departures = null;
+    DepartedRuns departures = null;
     for (Entry entry : whole.entries()) {
       if (!(entry instanceof Entry.EpochCommitted commit)) {
         entries.add(entry);
@@ -82,7 +82,7 @@ final class ChangeFormat {
   }
 
   /** It has sections if its commit's {@code departures} are given. */
-  static byte[] seal(Change change, @Nullable Departures departures, FeatureLevel level) {
+  static byte[] seal(Change change, @Nullable DepartedRuns departures, FeatureLevel level) {
     if (departures == null) {
       return level.seal(change);
     }
@@ -130,7 +130,7 @@ final class ChangeFormat {
     }
     return new Opened(
         withSnapshots(head.change, List.copyOf(snapshots)),
-        () -> object.section(head.departures, Departures.class));
+        () -> object.section(head.departures, DepartedRuns.class));
   }
 
   static List<Entry.EpochCommitted> commitsIn(Change change) {

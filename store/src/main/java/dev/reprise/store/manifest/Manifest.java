@@ -221,8 +221,8 @@ public final class Manifest {
    *
    * @throws NoSuchFileException if any has been collected
    */
-  public Departures departures(List<Epoch> consecutive) throws IOException {
-    var found = new Departures(new HashSet<>(), new HashSet<>());
+  public DepartedRuns departures(List<Epoch> consecutive) throws IOException {
+    var found = new DepartedRuns(new HashSet<>(), new HashSet<>());
     List<TaskSnapshot> before = null;
     int at = 0;
     for (List<Epoch> some :
@@ -231,7 +231,7 @@ public final class Manifest {
           Parallel.map(executor, some, it -> open(it.commitChange(), true))) {
         Epoch previous = consecutive.get(at++);
         Entry.EpochCommitted commit = commitOf(consecutive.get(at), opened.change());
-        Departures more;
+        DepartedRuns more;
         if (opened.departures() != null) {
           more = opened.departures().read();
           before = null;
@@ -496,7 +496,7 @@ public final class Manifest {
         List<Entry> left = was.entries().stream().filter(it -> !QuotedRecords.mayBeIn(it)).toList();
         if (left.size() < was.entries().size()) {
           var scrubbed = new Change(number, was.fence(), was.timeMillis(), left);
-          Departures departures = opened.departures() == null ? null : opened.departures().read();
+          DepartedRuns departures = opened.departures() == null ? null : opened.departures().read();
           store.put(
               changeName(number), ByteBuffer.wrap(ChangeFormat.seal(scrubbed, departures, level)));
         }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  *
  * @param departures the names of the objects that it has let go
  */
-record Turnover(RunBytes bytes, Departures departures) {
+record Turnover(RunBytes bytes, DepartedRuns departures) {
   static Turnover between(List<TaskSnapshot> before, List<TaskSnapshot> after) {
     Set<StoredObject> wasCaptured = TaskSnapshot.runs(before, Run.Reader.CAPTURES);
     Set<StoredObject> captured = TaskSnapshot.runs(after, Run.Reader.CAPTURES);
@@ -27,7 +27,7 @@ record Turnover(RunBytes bytes, Departures departures) {
             sum(own.stream()),
             sum(wasCaptured.stream().filter(it -> !captured.contains(it))),
             sum(spent.stream())),
-        new Departures(names(left.stream()), names(spent.stream())));
+        new DepartedRuns(names(left.stream()), names(spent.stream())));
   }
 
   private static Set<String> names(Stream<StoredObject> objects) {

@@ -7,4 +7,4 @@ import java.util.Set;
  *
  * @param spent those of them that no capture ever read
  */
-public record Departures(Set<String> all, Set<String> spent) {}
+public record DepartedRuns(Set<String> all, Set<String> spent) {}

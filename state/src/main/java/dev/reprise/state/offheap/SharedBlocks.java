@@ -1,4 +1,4 @@
-package dev.reprise.state.memory;
+package dev.reprise.state.offheap;
 
 import dev.reprise.host.Threads;
 import java.util.concurrent.Executor;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The share of each node's cores that a pipeline would take, as its tasks are moved on paper. */
-final class Forecast {
+final class LoadForecast {
   /**
    * A lighter pipeline is made up to this load by equal weights on its tasks. So it spreads by
    * their number, ready for more input, and ignores differences that do it no harm.
@@ -32,7 +32,7 @@ final class Forecast {
   private final Map<String, Map<Member, Double>> loadsByOperator = new HashMap<>();
   private final Map<String, Double> shareOfOperator = new HashMap<>();
 
-  Forecast(Workload work, List<Member> team, double weightOfWaiting) {
+  LoadForecast(Workload work, List<Member> team, double weightOfWaiting) {
     this.weightOfWaiting = weightOfWaiting;
     speeds = new Speeds(work, weightOfWaiting);
     // Nodes that take turns on the same cores would only hand each other their waits.

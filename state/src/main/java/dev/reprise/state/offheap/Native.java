@@ -1,4 +1,4 @@
-package dev.reprise.state.memory;
+package dev.reprise.state.offheap;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -16,7 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Memory outside the heap, by address. Nothing here checks that an address is valid. */
-final class Native {
+public final class Native {
   /** One constant segment over all addresses lets the compiler drop its liveness checks. */
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
@@ -36,7 +36,7 @@ final class Native {
   }
 
   /** Unlike an arena, this leaves the memory untouched, so it is not resident until it is used. */
-  static long allocate(long bytes) {
+  public static long allocate(long bytes) {
     long address;
     try {
       address = (long) MALLOC.invokeExact(bytes);
@@ -49,7 +49,7 @@ final class Native {
     return address;
   }
 
-  static void free(long address) {
+  public static void free(long address) {
     try {
       FREE.invokeExact(address);
     } catch (Throwable e) {
@@ -58,7 +58,7 @@ final class Native {
   }
 
   /** Asks Linux for huge pages. It may decline, which costs only speed. */
-  static void adviseHugePages(long address, long bytes) {
+  public static void adviseHugePages(long address, long bytes) {
     if (System.getProperty("os.name").equals("Linux")) {
       try {
         var signature = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -69,11 +69,11 @@ final class Native {
     }
   }
 
-  static long getLong(long address) {
+  public static long getLong(long address) {
     return Unchecked.ALLOWED ? Unchecked.load(address) : (long) LONG.get(ALL, address);
   }
 
-  static void putLong(long address, long value) {
+  public static void putLong(long address, long value) {
     if (Unchecked.ALLOWED) {
       Unchecked.store(address, value);
     } else {
@@ -82,7 +82,7 @@ final class Native {
   }
 
   /** Copies bytes to an array. The rest of the last word may be copied too. */
-  static void readWords(long address, byte[] to, int offset, int length) {
+  public static void readWords(long address, byte[] to, int offset, int length) {
     if (!Unchecked.hasFewWords(to, offset, length)) {
       read(address, to, offset, length);
       return;
@@ -103,7 +103,7 @@ final class Native {
   }
 
   /** As {@link #write}, but it may fill the last word. */
-  static void writeWords(long address, byte[] from, int offset, int length) {
+  public static void writeWords(long address, byte[] from, int offset, int length) {
     if (!Unchecked.hasFewWords(from, offset, length)) {
       write(address, from, offset, length);
       return;
@@ -115,7 +115,7 @@ final class Native {
     }
   }
 
-  static void write(long address, byte[] from, int offset, int length) {
+  public static void write(long address, byte[] from, int offset, int length) {
     if (Unchecked.ALLOWED) {
       Unchecked.store(address, from, offset, length);
     } else if (length > 0) {
@@ -124,7 +124,7 @@ final class Native {
   }
 
   /** Copies bytes, and the rest of their last word. */
-  static void copyWords(long from, long to, int length) {
+  public static void copyWords(long from, long to, int length) {
     if (length == 0 || length > Unchecked.FEW_BYTES) {
       MemorySegment.copy(ALL, from, ALL, to, length);
       return;
@@ -136,16 +136,16 @@ final class Native {
     }
   }
 
-  static void zero(long address, int length) {
+  public static void zero(long address, int length) {
     ALL.asSlice(address, length).fill((byte) 0);
   }
 
-  static ByteBuffer buffer(long address, int length) {
+  public static ByteBuffer buffer(long address, int length) {
     return ALL.asSlice(address, length).asByteBuffer();
   }
 
   /** Compares bytes. A word at {@code address} must be readable even if they are fewer. */
-  static boolean matches(long address, byte[] bytes, int offset, int length) {
+  public static boolean matches(long address, byte[] bytes, int offset, int length) {
     if ((offset | (length - 1) | (bytes.length - 7 - length - offset)) < 0) {
       return matchesAtEnd(address, bytes, offset, length);
     }
