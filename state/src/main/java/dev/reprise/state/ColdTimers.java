@@ -78,7 +78,7 @@ final class ColdTimers {
   /** The first timer, if it is at or before {@code upTo}. */
   @Nullable Timer first(long upTo) throws IOException {
     if (cursorIsFirst() && isDue(upTo)) {
-      fetchAhead(upTo, true);
+      fetchAhead(upTo, !readsAreDistant.getAsBoolean());
     }
     Timer first = fetched.peek();
     if (first == null || first.time() > upTo) {
@@ -87,9 +87,17 @@ final class ColdTimers {
     if (fetched.size() < DISTANT_LOOK_AHEAD
         && !cursors.isEmpty()
         && readsAreDistant.getAsBoolean()) {
-      fetchAhead(Long.MAX_VALUE, false);
+      fetchAhead(upTo, false);
     }
     return fetched.peek();
+  }
+
+  /**
+   * Fetches the first timer's cell with those of the next. A merge may have moved their blocks
+   * since they were read ahead, and each would then cost a round trip.
+   */
+  void fetchFirst() throws IOException {
+    fetcher.fetch(fetched.stream().limit(LOOK_AHEAD).toList(), true);
   }
 
   void removeFirst() {
@@ -100,11 +108,13 @@ final class ColdTimers {
     return !cursors.isEmpty() && cursors.element().head().time() <= upTo;
   }
 
-  private void fetchAhead(long upTo, boolean waits) throws IOException {
+  /** Unless it {@code waits}, it goes on to timers that are not due yet. */
+  private void fetchAhead(long now, boolean waits) throws IOException {
+    long upTo = waits ? now : Long.MAX_VALUE;
     var batch = new ArrayList<Timer>(LOOK_AHEAD);
     while (batch.size() < LOOK_AHEAD && isDue(upTo)) {
       if (!cursors.element().isStarted()) {
-        startDue(waits ? upTo : cursors.element().head().time());
+        startDue(Math.max(now, cursors.element().head().time()));
         continue;
       }
       TimerCursor cursor = cursors.remove();

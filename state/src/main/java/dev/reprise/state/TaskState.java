@@ -359,10 +359,20 @@ final class TaskState implements KeyedState {
     return NO_WAKE;
   }
 
+  private int entryOf(Timer firstCold) throws IOException {
+    byte[] bytes = firstCold.key();
+    int found = table.find(bytes, 0, bytes.length, firstCold.hash());
+    if (found != CellTable.NONE) {
+      return found;
+    }
+    residency.coldTimers.fetchFirst();
+    return find(bytes, 0, bytes.length, firstCold.hash());
+  }
+
   private long firstOfBoth(long upTo, ByteWriter out) throws IOException {
     Timer cold;
     while ((cold = residency.coldTimers.first(upTo)) != null
-        && table.wake(find(cold.key(), 0, cold.key().length, cold.hash())) != cold.time()) {
+        && table.wake(entryOf(cold)) != cold.time()) {
       residency.coldTimers.removeFirst();
       if (residency.needsMaintenance()) {
         maintain();
