@@ -75,6 +75,7 @@ final class Ledger {
   private final Map<Long, Member> leaderOfAttempt = new HashMap<>();
   private final Map<List<Long>, Set<String>> recorded = new HashMap<>();
   private final Set<String> sideFiles = new HashSet<>();
+  private final Map<String, Long> lastEpochOfRun = new HashMap<>();
 
   /** The names of the parts in each file that several share. A sink gets them one by one. */
   private final Map<String, List<String>> partsOfFile = new HashMap<>();
@@ -131,6 +132,7 @@ final class Ledger {
     copy.partsOfFile.putAll(partsOfFile);
     copy.fileOfPart.putAll(fileOfPart);
     copy.recorded.putAll(recorded);
+    copy.lastEpochOfRun.putAll(lastEpochOfRun);
     copy.fence = fence;
     return copy;
   }
@@ -554,6 +556,11 @@ final class Ledger {
         epochOfFile.put(file, epochs.size());
         names.put(task.staged().get(part).object(), file);
       }
+    }
+    // The collector deletes a run by the commit that let it go, and looks at no later one.
+    for (String run : epoch.allRuns) {
+      Long last = lastEpochOfRun.put(run, commit.epoch());
+      check(last == null || last == commit.epoch() - 1, "a run that has left never returns", run);
     }
     for (PublishedFile file : PublishedFile.of(commit.snapshots())) {
       String name = file.name(pipeline, brief) + ".jsonl";

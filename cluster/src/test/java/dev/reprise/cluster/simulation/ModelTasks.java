@@ -598,6 +598,7 @@ final class ModelTasks implements NodeShare {
     return both;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A task has a new list each time that it opens.
   private void compact(Plan.Task task) {
     List<Run> own = runs.get(task.id());
     List<Run> inputs = List.copyOf(own);
@@ -605,6 +606,9 @@ final class ModelTasks implements NodeShare {
     var merged = newRun(task, upload(name(Kind.STATE), RUN, group));
     Runnable adopt =
         () -> {
+          if (runs.get(task.id()) != own) {
+            return; // The task has moved since. Even if it is back, its merges ended as it left.
+          }
           List<Run> captured =
               Run.seenBy(
                   forBothReaders(own, unmerged.getOrDefault(task.id(), List.of())),
