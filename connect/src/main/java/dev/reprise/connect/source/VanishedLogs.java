@@ -152,17 +152,19 @@ final class VanishedLogs {
         String archive = unchanged.get(log);
         if (archive != null) {
           checkLaterArchives(log, archive, log.writtenAt());
-        } else if (!source.lost.contains(log.name)) {
-          judge(log);
+        }
+        if (!source.lost.contains(log.name)) {
+          judge(log, archive != null);
         }
       }
       return unread;
     }
 
-    private void judge(Log log) throws IOException {
+    /** A file that passes for the unchanged log may be an older copy, or another log's archive. */
+    private void judge(Log log, boolean seemsUnchanged) throws IOException {
       List<String> since =
           files.keySet().stream().filter(it -> timeOf(it) >= log.writtenAt()).toList();
-      boolean found = false;
+      boolean found = seemsUnchanged;
       for (String name : since) {
         ArchiveScan scan = scan(name);
         if (scan.continues(log.read) && !isAccountedFor(scan, log)) {

@@ -288,6 +288,18 @@ class RotatedLogTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoThoseOfALogWhoseLastKnownTimeAnotherFileHas(boolean isBackup) throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      FileTime seen = Files.getLastModifiedTime(in.resolve("app.log"));
+      Files.setLastModifiedTime(write("_old/other", isBackup ? "1\n" : "\0"), seen);
+      write("app.log", "2\n");
+      compress("app.log", "_old/previous");
+      stopsUntilGivenUp(run, "_old/previous");
+    }
+  }
+
   @Test
   void soDoThoseThatLeftTheLogsTimeAsItWas() throws IOException {
     try (var run = follow("1\n", "rotated")) {
