@@ -115,7 +115,15 @@ final class RotatedLogs {
       ledger.noteReading(id.key(), log);
     }
     if (!open.containsKey(id) && !readOn(known, path, listing)) {
-      remember(partitionOf(known), ReadSoFar.of(known), known.lines());
+      // Its last lines may have been written after the listing whose time the reading has.
+      Entry entry = requireNonNull(listing.entry(path));
+      ReadSoFar read = ReadSoFar.of(known);
+      remember(
+          partitionOf(known),
+          entry.length() == read.offset()
+              ? read.with(read.traits().with(entry.length(), entry.modifiedMillis()))
+              : read,
+          known.lines());
     }
   }
 

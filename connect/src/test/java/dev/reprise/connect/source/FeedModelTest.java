@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Feeds write among the steps of tasks that are restarted and rescaled, and an operator who knows
@@ -107,6 +108,13 @@ class FeedModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void logsThatAreArchivedUnderAnyName(int seed) throws IOException {
+    checkLogs(seed, true);
+  }
+
+  /** A log is read past its last listing and rotated, and its archive is then damaged. */
+  @ParameterizedTest
+  @ValueSource(ints = -62)
+  void logsThatWereReadPastTheirListing(int seed) throws IOException {
     checkLogs(seed, true);
   }
 
