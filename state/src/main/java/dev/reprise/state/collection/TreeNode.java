@@ -151,7 +151,7 @@ final class TreeNode {
       shared = head >>> 16 & 0xFF;
       suffixStart = start + 4;
       timeStart = suffixEnd = suffixStart + (head >>> 24);
-      end = start + 2 + (head & 0x7F | (head & 0x7F00) >>> 1);
+      end = start + 2 + ((head & 0x7F) | ((head & 0x7F00) >>> 1));
       if (timeStart < end && end <= node.length()) {
         return;
       }
