@@ -44,8 +44,6 @@ These are the times in the frames that a change touches, before and after.
 - **A skeleton** made no value of a class with any initializer, even `new ArrayList<>()`, so each line was matched and then parsed again. Now only a line that lacks such a field is, and it is still packed.
 - **`EditedItems`** lays the few items that code has touched over a long collection's bytes. Writing it copies the rest. The places of the items are remembered weakly, and used again only if all the bytes match.
   A list or a set must stay an `ArrayList` or a `TreeSet`, since code casts them. So these are subclasses, which `getClass` can tell, and they have a rule of their own. They are not used on a JDK that has a method which they don't override.
-- **`ReadingCode`** proves that a lambda only reads. A lambda's class does not name its body, so every lambda of that signature in its host class must pass. The proof depends on which classes the record's parts have, and that is tested for each record.
-  It would be wrong for a lambda that a library spins at run time in the name of a class that has a harmless one of the same signature.
 
 ## The roofline
 
@@ -57,6 +55,12 @@ An event of big must copy and hash about 40 KB several times, since the store an
 - **The first patch lost totals.** It merged into the total that had just been decoded, while `ObjectTotal` still took a merge that returns its first argument for no change. The suite's check of `visits` found that, and the unit tests did not.
 - **We expected witnesses to be slow for what they read.** More than half of their time in carts was one `NoSuchElementException` for each empty set.
 - **A memory of 4,096 collections was too small for 200 keys,** since each write takes a new slot.
+
+## Proofs that were taken out
+
+The last build in the first table, and one row of the second, had proofs from bytecode that a key's or a filter's lambda only reads. Its record then needed no witness.
+A lambda's class does not name its body, so every lambda of that signature in its host class had to pass. That [gave wrong answers](bugs/key-is-mistaken-for-one-that-only-reads.md).
+The code is in [a patch](paths/proofs-of-reading.patch). It would be sound only if each lambda's body were recorded as its call site is linked, and its interface had no default method in between.
 
 ## Not built
 

@@ -70,9 +70,7 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
   @Override
   public <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
     builder.mutableValues.encodes(type);
-    var keying =
-        new FusedStep.Keying<T, K, T>(
-            keyType, key, new CarriedType.One<>(type), Function.identity());
+    var keying = new FusedStep.Keying<T, K, T>(keyType, key, new CarriedType.One<>(type), it -> it);
     return KeyedBranch.of(builder, points, keying);
   }
 

@@ -2,16 +2,12 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.Format;
 import dev.reprise.data.record.Rule;
-import dev.reprise.engine.values.ReadingCode;
 import dev.reprise.types.Mutability;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds from a stage's declared types where a step could change a record that is still needed, by a
@@ -96,31 +92,6 @@ public final class Sharing {
   /** Whether the step at an index could change the record that it is given. */
   public boolean mayChange(List<FusedStep> steps, int index) {
     return exposed.contains(steps) && runsCode(steps.get(index));
-  }
-
-  /**
-   * The test of the records that the step at an index is proved to leave alone, with those behind
-   * it. Null if there is no proof.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  public @Nullable Predicate<Object> proofFor(List<FusedStep> steps, int index) {
-    Class<?> type = stage.typeOf(steps);
-    if (type == null || !Rule.WIDER_WITNESS.isIn(rules) || Mutability.of(type).asWritten()) {
-      return null;
-    }
-    return switch (steps.get(index)) {
-      case FusedStep.ToEdge(_, var keying)
-          when keying.value() == Function.identity()
-              && !Mutability.of(keying.keyType()).asWritten() ->
-          ReadingCode.proofFor(keying.key(), type, keying.keyType());
-      case FusedStep.Filtered<?>(var keep, var next) when next.size() == 1 -> {
-        Predicate<Object> own = ReadingCode.proofFor(keep, type, boolean.class);
-        Predicate<Object> behind = proofFor(next, 0);
-        yield own == null || behind == null ? null : own.and(behind);
-      }
-      case FusedStep.ToSink<?> it when !runsCode(it) -> _ -> true;
-      default -> null;
-    };
   }
 
   private boolean mayChange(List<FusedStep> steps) {

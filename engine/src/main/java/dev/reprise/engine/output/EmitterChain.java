@@ -115,10 +115,7 @@ public final class EmitterChain {
           if (runs == null) {
             return link(steps.get(index), null);
           }
-          Guard.Check check = check(steps, index, needed);
-          Guard guard =
-              runs.guard(
-                  check, above, check == Guard.Check.NONE ? null : sharing.proofFor(steps, index));
+          Guard guard = runs.guard(check(steps, index, needed), above);
           return specialized.create(GuardedStep.class, runs, guard, link(steps.get(index), guard));
         });
   }

@@ -3,7 +3,6 @@ package dev.reprise.engine.values;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A place where records are handed to steps, and what the current call has done there. */
@@ -21,9 +20,6 @@ public final class Guard {
   final int id;
   final Check check;
   final @Nullable Guard above;
-
-  /** Passes the records that its steps are proved to leave alone, which need no witness. */
-  final @Nullable Predicate<Object> proof;
 
   /** The next records for this place, as a run that was then abandoned made them. */
   final Queue<Witness> spares = new ArrayDeque<>();
@@ -59,17 +55,11 @@ public final class Guard {
   /** How many deliveries must have finished before spares are next collected. */
   int collectAt;
 
-  Guard(int id, Check check, @Nullable Guard above, @Nullable Predicate<Object> proof) {
-    this.proof = proof;
+  Guard(int id, Check check, @Nullable Guard above) {
     this.id = id;
     this.check = check;
     this.above = above;
     reset();
-  }
-
-  boolean needsWitness(@Nullable Object record) {
-    return check != Check.NONE
-        && (proof == null || record == null || doubted || !proof.test(record));
   }
 
   /** Whether records come here through the steps behind the other. */

@@ -5,7 +5,6 @@ import dev.reprise.effects.CallTape;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +97,8 @@ public final class Remaking {
   }
 
   /** Adds a place, which lies among the steps behind {@code above}. */
-  public Guard guard(Guard.Check check, @Nullable Guard above, @Nullable Predicate<Object> proof) {
-    var guard = new Guard(guards.length, check, above, proof);
+  public Guard guard(Guard.Check check, @Nullable Guard above) {
+    var guard = new Guard(guards.length, check, above);
     guards = Arrays.copyOf(guards, guards.length + 1);
     guards[guard.id] = guard;
     return guard;
@@ -200,11 +199,7 @@ public final class Remaking {
       }
     }
     guard.delivery = delivery;
-    if (guard.needsWitness(record)) {
-      return witnessed(guard, record, isNew);
-    }
-    guard.watching = guard.expected = null;
-    return record;
+    return guard.check == Guard.Check.NONE ? record : witnessed(guard, record, isNew);
   }
 
   /** Checks a delivery that an earlier run began, and returns whether that run finished it. */
