@@ -175,10 +175,15 @@ final class LayerStack {
       try (var _ = Background.awaited()) {
         writer = new LayerWriter(engine, spec, open, generation.sorted(), order);
       }
-      while (writer.awaitNext()) {
-        try (var _ = Background.awaited()) {
-          writer.writeRun();
+      try {
+        while (writer.awaitNext()) {
+          try (var _ = Background.awaited()) {
+            writer.writeRun();
+          }
         }
+      } catch (IOException | RuntimeException e) {
+        writer.abandon(0);
+        throw e;
       }
       return writer.durable();
     } catch (IOException e) {
