@@ -34,6 +34,7 @@ class DisguisedKeysTest {
   }
 
   private static final class Getters {
+    @SuppressWarnings("UnnecessaryLambda") // The class must have a lambda of this type.
     static Function<Visit, String> harmless() {
       return _ -> "home";
     }
