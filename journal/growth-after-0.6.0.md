@@ -4,9 +4,9 @@
 
 It ends most of 0.6.0's known losses and wrong answers, by one rule for each family. No speed work was done. The simulations of moves and of uploads were not begun, and [the library for Flink's functions](hosting-flink-functions.md) is only a patch.
 
-### What is open
+### What was open after it
 
-Worst first. The [known issues](../docs/troubleshooting/known-issues.md) describe each.
+The second landing has the present list. Worst first. The [known issues](../docs/troubleshooting/known-issues.md) describe each.
 
 1. A fork keeps the keys that a sibling sent at least once, unless that sibling followed a folder and so left a note. Release 0.6.0 has that too. The case that a tester wrote is right now, and the rest has none.
 2. Three wrong answers were found by reading, and have no case: an upgrade that gives an output its first keys among held records, a deletion under a trigger that makes keys of other columns, and a rotated log's archive that is damaged or oddly named.
@@ -91,3 +91,106 @@ Pipelines and scripts of 0.6.0 were carried on and upgraded on real nodes for ev
 - `faults/run pressure`, Kafka's faults and the check of promises were not run. The simulation has no broadcast tables, so it does not cover their waits.
 - No cost was timed on a quiet machine. Rough figures are in each decision's file: 6 to 15% more CPU for an output whose keys several tasks may write, 8% for a join with a lifetime, and 1.4 times for a `citext` key.
 - `duplicates` lists 95 pairs, led by the copying constructors of `TaskSnapshot` and `Run`. None was mended.
+
+## The second landing
+
+Tasks now [move within an attempt](moves-within-an-attempt.md), and [small steps](balancing-by-small-steps.md) even out the nodes. That meets the gate for a kill in uneven weather. Large state and speed gained, and met few of their gates. No cluster was used.
+
+### What is open
+
+Worst first. None of these has a script in `faults/known` yet, but for the last.
+
+1. **After moves, `try` can say "diverged" for unchanged code.** It takes a window with `spreading` and an idle input. `MovedOnTest` with `-Dmoves=2` showed it in 3 of 90 cases, and one run of 40 moves on real nodes did not. No line or correction was wrong.
+   The cause is not known. A leaving task may say that it is awake at its barrier, while its snapshot says that it is idle.
+2. Found by reading, and of class A: changes with one `ts_ms` ignore finer times and other databases' positions; an oddly named archive that can't be expanded hides behind a file with its log's time; and going back misses three rare kinds of at-least-once writer.
+3. A full store may never free the older runs that a snapshot keeps for captures. That is reasoned, and was not tried.
+4. Slow spells of about 4 s make moves cost more than they gain. In one run on six nodes of one core, nothing moved for 20 s after a kill, and p99 was 23 s. That is not explained.
+5. A tester's exactly-once Kafka pipeline had a p99 of 10.6 s for a freshness of 10 s, on shared cores. Nobody has compared that with 0.6.0, so lingering may be to blame.
+6. `SUM(n) * 100`, slow timers and calendars are as they were.
+
+The four wrong answers that the first landing left were mended before speed work began, but for the remains in item 2. A fifth, in the order of changes in a folder, proved to be a bug during that work, and its fix landed seven minutes after speed work had been allowed.
+Those remains, and item 1, should come before any more speed work.
+
+### Uneven machines
+
+`bench/weather.py` ran on a quiet machine with 32 cores, with 0.6.0 and the new code in turn. All output of the finished runs was right.
+
+| Wait for output at p99, in seconds | 0.6.0 | New | Gate |
+|---|---|---|---|
+| `start=0 seconds=180 load=0.7 kill=40 settle=20`, at c42321776 | 41.9, 65.4, 73.4 | 8.8, 8.1, 4.4 | 15 |
+| `start=600 seconds=180 load=0.7 settle=20`, at e7772949d | None finished | 5.4, 5.8, and one did not finish | 10 |
+
+The second row proves little. It had an earlier policy, and the script's guard stopped four of its six runs, most likely for the disk, which has more room now. Its count of moves looked for the wrong words in the log.
+With the kill, the new code made 26 to 29 moves and fetched 30 to 32 GB, where 0.6.0 fetched 4 to 5. The peaks were 7.9, 10.4 and 11.2 million events a second for 0.6.0, and 9.9, 9.7 and 9.4 for the new code.
+
+The other figures are single runs on a busy machine.
+
+| Gate | Result |
+|---|---|
+| A move holds others up for at most a commit, or at best 0.2 s | 0.22 s at the median and 0.34 s at worst, in `bench/moves.py` |
+| A returning node has work in 3 s | 0.9 to 1.2 s, with small state |
+| 40 small pipelines have output within 6 s of a kill | Missed once in three: 2.6, 6.9 and 2.6 s in `bench/crowd.py`, with Kafka. The compiler is the largest user of the cores then. An earlier run gave 11.6 s when a second node had just been stopped by a stray signal. |
+| Moves in `faults/run` | Four rounds with 47 faults and 825 moves held every promise. The whole of it was not run. |
+| Moves die down in calm, and cost under 3% | Shown only in the model |
+| `disturb.py own_cores=1`, the failure detectors' rewrite, and separate machines | Not done |
+
+Epochs grow while a live input is behind, and are then up to half of the wait. That is the next thing to change.
+
+### Large state
+
+These are single runs on a busy machine. [State past the disk](state-past-the-disk.md), [what captures keep](what-captures-keep.md) and [alarms and sweeps](alarms-and-sweeps.md) have the methods.
+
+| Gate | Result |
+|---|---|
+| Dedupe keeps half its speed at twice the disk | Missed: 45%, where 0.6.0 kept 2% just past it |
+| Parcels and the join reach half of their roofline | Missed: 2,000 and 1,560 reads a second, of 6,900 |
+| Room, and the warning | Indexes are off the heap. The fit for 150 GB is only computed, and nobody has seen the warning on a live cluster. |
+| Fresh in 10 s | Missed: 12.8 s after a kill, and 11.1 s after a rescale. The script's new measure of a join has never run. |
+| A third of Flink's CPU | Not run at full size. SQL's dedupe fell from 31.5 to 11.3 µs at a small size, where Flink took 21.0. |
+| `try` and `audit` of two epochs in 15 s | Missed: 46 and 33 s for 970,000 events over 3.4 GB, where the report had over 100 s |
+| Captures keep half | Missed: 77 to 91%, and 108% in a short run |
+| The manifest of 10 TB | Met, apart from listings: 0.1, 0.04 and 3.5 MB |
+| The bill | Missed: 12 objects by count, and 41% of the bytes |
+
+**Trials and audits** now copy a run once its reads have taken as long as a download would. A fixed rule by the state's size, which audits had, can't follow the keys. But keys that are spread by hash touch every run, so both commands still fetched the whole state.
+A batch has too few keys to overlap its reads, so the next step is to gather keys from the log ahead of the replay. Before captures kept unmerged layers, `try` took 32 s for 654,000 events and `trace` 10 s. Afterwards `trace` took 21 s, in one noisy run each.
+
+**Keeping unmerged layers for captures may not be worth it.** It saves 9 to 23% of their bytes, and costs five times the layers, larger forks, and item 3 above. It has not been tested through faults by anyone but its author. Measure it on a quiet machine, and then keep it or take it out.
+
+### Speed
+
+| Gate | Result, in single runs on a busy machine |
+|---|---|
+| exams at 1.1 times Flink | Missed: 0.89, from 0.4, with proofs that were then taken out |
+| topn at 1.1 | Missed, with no gain. Free maps would give 0.8. |
+| live.py at 1.15, 1.3 and 1.7 | 1.21, 1.25 and 1.71 |
+| Half of Flink's CPU when live | 0.48 to 0.59, in runs that were much warm-up |
+| Recording at 10% | Missed. No pairs were timed at full size, and batches are not yet logged as they came. |
+| Nexmark | Not timed |
+
+A model that had not read the engine wrote traces and royalties. They have been timed, and nobody else has read or profiled them. On 0.6.0, royalties took 185 µs an event in a short run, and Flink 13.7 in a longer one.
+That made us guess at large collections in a key's value, which [now stay encoded](classes-with-collections.md). Flink's twin of the join now aligns its watermarks, and its heaps are smaller, so its figures can't be set beside older ones.
+
+### Testers
+
+All were models that had not written the code. Each had about 25 minutes, and not 30. Nobody has tested their mends.
+
+| Batch | Finds |
+|---|---|
+| Moves, with PostgreSQL, Iceberg, Kafka, tables and bounded jobs, but no S3 store | Item 1 above |
+| Codecs | [The proofs were unsound](bugs/key-is-mistaken-for-one-that-only-reads.md), and were taken out. |
+| The state store, expiry and joins | None. One large join past the disk did not finish in time. |
+| Live input, and the fixes | A loss and a needless stop in rotated logs, both mended, and items 2 and 5 above |
+| Retention | Not tested on real nodes. The simulation's one torn capture was [its own model's fault](bugs/simulated-merge-outlives-its-task.md), which no second model has checked. |
+
+The patch for maps in values gave [wrong totals](bugs/total-merged-in-place-is-lost.md) on main for about 14 minutes. `SamplesTest` would have shown it, had it been run first.
+
+### Checks that fell short
+
+- Most new tests were never seen to fail, and several with threads or processes ran fewer than ten times. `MovingTasksIT` ran three times.
+- Nobody has reviewed the tests that were replaced or weakened. Three now count changes of the nodes in place of moves. The others are three cases of `AdaptingTest`, one each of `PlacementTest`, `KeepingUpTest`, `KeysAheadTest` and `SlowRecordsTest`, and `CompactionPolicyTest`.
+  The simulation's `Ledger` and the harness's `Pins` pin only the runs that captures read. A case of `FuzzTest` went with the code that it tested.
+- `bugs/run`, `faults/run pressure` and the check of promises were not run.
+- The first whole run of the tests, at 7f048df3c, failed nine jobs: six for warnings, and the others for names, a cycle, a stale page, a race in deleting a temporary folder, and the simulation's model. Each was mended. The race has no test of its own.
+- The second whole run, at 836686b06, failed on a warning in a test and on [a flush's leftover runs](bugs/flush-cut-short-leaves-its-runs.md). Both were mended, and only the affected modules were run again. That test then passed 150 times on two busy cores.
+- The product's code gained about 15,300 lines and lost 2,700. The manual has grown to about 96,600 words.
