@@ -168,6 +168,24 @@ A batch has too few keys to overlap its reads, so the next step is to gather key
 | Recording at 10% | Missed. No pairs were timed at full size, and batches are not yet logged as they came. |
 | Nexmark | Not timed |
 
+`bench/side-by-side --scale 0.35` ran three rounds on a quiet machine, with all of Reprise's output checked. Each cell is Flink's CPU time over that of Reprise, recording everything. The new code was 09ab47b12, which still had the proofs.
+The runs lasted 6 to 55 s and not a minute, and royalties' are so short that Flink is mostly warming up. Flink's join failed once.
+
+| Pipeline | 0.6.0 | New |
+|---|---|---|
+| parcel-eta | 2.52, 1.57, 2.49 | 2.02, 2.59, 2.08 |
+| order-ledger | 1.05, 1.62, 1.28 | 1.51, 1.15, 1.53 |
+| visits | 2.54, 1.82, 2.25 | 2.15, 2.68, 2.34 |
+| enrich | 1.16, 2.28, 1.68 | 2.09, 1.46, 1.82 |
+| join | 2.03, none, 1.80 | 1.84, 2.17, 1.68 |
+| topn | 0.51, 0.72, 0.56 | 0.75, 0.48, 0.65 |
+| exams | 0.46, 0.39, 0.53 | 0.71, 1.24, 0.71 |
+| traces | 0.37, 0.56, 0.42 | 0.92, 0.63, 1.09 |
+| royalties | 0.38, 0.36, 0.39 | 0.61, 0.72, 0.81 |
+| The geometric mean, whose gate is 2.5 | 0.93, none, 1.00 | 1.25, 1.24, 1.28 |
+
+Only the last three pipelines gained clearly, each by about half of its CPU time. The order of a round's two runs seems to move a ratio by up to a third.
+
 A model that had not read the engine wrote traces and royalties. They have been timed, and nobody else has read or profiled them. On 0.6.0, royalties took 185 µs an event in a short run, and Flink 13.7 in a longer one.
 That made us guess at large collections in a key's value, which [now stay encoded](classes-with-collections.md). Flink's twin of the join now aligns its watermarks, and its heaps are smaller, so its figures can't be set beside older ones.
 
