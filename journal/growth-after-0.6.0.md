@@ -106,10 +106,12 @@ Worst first. None of these has a script in `faults/known` yet, but for the last.
 3. A full store may never free the older runs that a snapshot keeps for captures. That is reasoned, and was not tried.
 4. Slow spells of about 4 s make moves cost more than they gain. In one run on six nodes of one core, nothing moved for 20 s after a kill, and p99 was 23 s. That is not explained.
 5. A tester's exactly-once Kafka pipeline had a p99 of 10.6 s for a freshness of 10 s, on shared cores. Nobody has compared that with 0.6.0, so lingering may be to blame.
-6. `SUM(n) * 100`, slow timers and calendars are as they were.
+6. One of a tester's 14 outputs with long collections differed from 0.6.0's, and its files were deleted before anyone had compared them. Its operator kept the previous state object in a static map, which `submit` warns of, and printed a `Set<Enum>` and a `Map<Short, Set<String>>` with Jackson.
+   It may be a wrong answer of the encoded collections. Run each half by itself against 0.6.0.
+7. `SUM(n) * 100`, slow timers and calendars are as they were.
 
 The four wrong answers that the first landing left were mended before speed work began, but for the remains in item 2. A fifth, in the order of changes in a folder, proved to be a bug during that work, and its fix landed seven minutes after speed work had been allowed.
-Those remains, and item 1, should come before any more speed work.
+Those remains, and items 1 and 6, should come before any more speed work.
 
 ### Uneven machines
 
