@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.reprise</groupId>
   <artifactId>reprise-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <name>Reprise</name>
   <description>A stateful stream processor whose incidents replay byte for byte.</description>

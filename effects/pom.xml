@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reprise</groupId>
     <artifactId>reprise-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>reprise-effects</artifactId>
   <description>The lower part of the engine: what a pipeline's code gets from outside, and the rewriting that records it.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reprise</groupId>
     <artifactId>reprise-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>reprise-formats</artifactId>
   <description>The formats of inputs and outputs besides JSON, and the schema registry.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reprise</groupId>
     <artifactId>reprise-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>reprise-host</artifactId>
   <description>What every layer needs of its process: threads, buffers, secrets and safe words for a failure.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reprise</groupId>
     <artifactId>reprise-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>reprise-incident</artifactId>
   <description>Finds and fetches captures, audits them, and keeps them as tests.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reprise</groupId>
     <artifactId>reprise-plugins</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>reprise-postgres</artifactId>
   <description>PostgreSQL's tables as outputs, in lookups, and as streams of changes.</description>

@@ -23,8 +23,8 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Crash;
-import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
@@ -688,10 +688,10 @@ public final class ClusterClient implements AutoCloseable {
             "plan version %d needs feature level %d. Once every node runs this release, run `reprise level --raise %2$d`"
                 .formatted(plan.scriptVersion(), PlanRule.FEATURE_LEVEL));
       }
-      if (plan.hasRegistryKeys() && overview().level() < Encoding.RegistryAvro.KEYS_LEVEL) {
+      if (plan.hasRegistryKeys() && !Gate.REGISTRY_KEYS.isOpenAt(overview().level())) {
         throw new IllegalArgumentException(
             "keys with a schema registry need feature level %d. Once every node runs this release, run `reprise level --raise %1$d`"
-                .formatted(Encoding.RegistryAvro.KEYS_LEVEL));
+                .formatted(Gate.REGISTRY_KEYS.level()));
       }
       Map<String, String> limits = new TreeMap<>();
       Map<String, Plan.@Nullable Tenancy> tenancies = new TreeMap<>();
@@ -715,7 +715,7 @@ public final class ClusterClient implements AutoCloseable {
           tenancies.put(output.getKey(), own.tenancy());
         }
       }
-      return tenancies.isEmpty() || overview().level() < Plan.Tenancy.FIRST_LEVEL
+      return tenancies.isEmpty() || !Gate.TENANCIES.isOpenAt(overview().level())
           ? plan.withLimits(limits)
           : plan.withLimits(limits).withTenancies(tenancies::get);
     }

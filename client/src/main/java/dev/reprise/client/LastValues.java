@@ -7,6 +7,7 @@ import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.CorrectedIds;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.StagedPart;
@@ -71,7 +72,7 @@ public final class LastValues {
    */
   Count stage(CorrectionSorter.Places places, Set<String> done, boolean marksAppends, int level)
       throws IOException {
-    storesIds = level >= CorrectedIds.FIRST_LEVEL;
+    storesIds = Gate.CORRECTED_IDS.isOpenAt(level);
     Count count =
         CorrectionSorter.sort(
             folder,

@@ -4,7 +4,7 @@ import dev.reprise.api.connect.Sink;
 import dev.reprise.connect.rewind.OldRewind;
 import dev.reprise.protocol.Reply;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Amendment;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
@@ -19,7 +19,7 @@ final class OldRewinds {
   /** It does nothing unless the cluster can go to {@code level}, and that has no such rewinds. */
   static void settle(ClusterClient client, Store store, int level) throws IOException {
     Reply.Cluster cluster = client.overview();
-    if (level < Amendment.FIRST_LEVEL
+    if (!Gate.AMENDMENTS.isOpenAt(level)
         || cluster.newestLevels().values().stream().anyMatch(it -> it < level)) {
       return;
     }

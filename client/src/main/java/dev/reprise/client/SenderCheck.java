@@ -1,8 +1,8 @@
 package dev.reprise.client;
 
 import dev.reprise.connect.Connectors;
-import dev.reprise.connect.send.SendConnector;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.store.manifest.Gate;
 import java.io.IOException;
 import java.util.Map;
 
@@ -13,10 +13,10 @@ final class SenderCheck {
   static void check(
       ClusterClient cluster, String pipeline, Dataflow code, Map<String, String> outputs)
       throws IOException {
-    if (!code.senders().isEmpty() && cluster.overview().level() < SendConnector.FIRST_LEVEL) {
+    if (!code.senders().isEmpty() && !Gate.SEND_TO.isOpenAt(cluster.overview().level())) {
       throw new IllegalArgumentException(
           "sendTo needs feature level %d. Once every node runs this release, run `reprise level --raise %1$d`"
-              .formatted(SendConnector.FIRST_LEVEL));
+              .formatted(Gate.SEND_TO.level()));
     }
     var connectors = new Connectors(pipeline, code.definedBy().getClassLoader());
     for (var output : outputs.entrySet()) {

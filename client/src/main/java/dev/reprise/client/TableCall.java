@@ -10,6 +10,7 @@ import dev.reprise.protocol.access.Right;
 import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.Amendment;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
@@ -113,7 +114,7 @@ public record TableCall(
   Answer make(ClusterClient client, Parallel.Action<DataInput> values) throws IOException {
     List<Member> able =
         action == Action.FIND_UNMARKED
-            ? FamilyCall.ableNodes(client.overview(), Amendment.FIRST_LEVEL)
+            ? FamilyCall.ableNodes(client.overview(), Gate.AMENDMENTS.level())
             : ableNodes(client);
     if (able.isEmpty()) {
       throw new IOException("that needs a node of this release");

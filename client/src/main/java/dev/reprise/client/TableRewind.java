@@ -20,6 +20,7 @@ import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.AwaitedRestore;
 import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Plan;
@@ -118,7 +119,7 @@ final class TableRewind {
       throws IOException {
     List<String> objections = new ArrayList<>();
     List<String> undone = new ArrayList<>();
-    boolean mayStage = client.overview().level() >= Amendment.FIRST_LEVEL;
+    boolean mayStage = Gate.AMENDMENTS.isOpenAt(client.overview().level());
     boolean unshared = choice.mode() == TableChoice.Mode.REWIND;
     for (var place : new TreeMap<>(writer.outputs()).entrySet()) {
       String output = place.getKey();
@@ -140,7 +141,7 @@ final class TableRewind {
         if (answer.keyed() && !mayStage) {
           objections.add(
               "The output '%s' can be put back only at feature level %d. Once every node has this release, run `reprise level --raise %2$d`, or add --tables keep to go on with rows that may be wrong."
-                  .formatted(output, Amendment.FIRST_LEVEL));
+                  .formatted(output, Gate.AMENDMENTS.level()));
         } else if (answer.keyed() && (asked || answer.keys() > 0)) {
           checked.add(call);
           if (answer.keys() > 0 || (repeats.test(output) && awaitsLaterRows(output))) {

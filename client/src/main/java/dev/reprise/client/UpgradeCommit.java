@@ -8,6 +8,7 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Amendment;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
@@ -136,7 +137,7 @@ final class UpgradeCommit {
    * @param atRest the history, which publishes nothing more if places are to be put back
    */
   private void amend(History atRest) throws IOException {
-    if (origin != null && client.overview().level() >= Amendment.FIRST_LEVEL) {
+    if (origin != null && Gate.AMENDMENTS.isOpenAt(client.overview().level())) {
       rewindEpoch = upgrade.forks ? 1 : atRest.lastEpoch() + 1;
       Amendment all = upgrade.amendment(tables.stage(atRest, rewindEpoch), origin);
       origin =

@@ -11,6 +11,7 @@ import dev.reprise.connect.source.FileChoices;
 import dev.reprise.host.Durations;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Gate;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.file.FileSystems;
@@ -77,12 +78,12 @@ public record FolderUrl(String folder, boolean follow) {
 
   /** Refuses the options that a node of a release before that feature level would not know. */
   public static void checkKnownAt(int level, String inputUrl) {
-    if (level < FileAnswers.LEVEL_WITH_FEEDS
+    if (!Gate.DECLARED_FEEDS.isOpenAt(level)
         && (answers(inputUrl).feed() == Feed.LOGS
             || !choices(inputUrl, FileChoices.NONE.formats()).every().isZero())) {
       throw new IllegalArgumentException(
           "repeats=rotated and every= need feature level %d. Once every node runs this release, run `reprise level --raise %1$d`"
-              .formatted(FileAnswers.LEVEL_WITH_FEEDS));
+              .formatted(Gate.DECLARED_FEEDS.level()));
     }
   }
 

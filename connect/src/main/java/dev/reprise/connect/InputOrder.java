@@ -3,6 +3,7 @@ package dev.reprise.connect;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source;
+import dev.reprise.store.manifest.Gate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record InputOrder(
     List<String> after, @Nullable String continues, @Nullable Boolean awaitedByReaders) {
-  private static final int LEVEL_WITH_AWAITED = 7;
-
   static InputOrder take(Options options) {
     String after = options.take("after", "[^,]+(,[^,]+)*", "inputs' names, with commas between");
     String awaited = options.take("awaited", "true|false", "true or false");
@@ -40,10 +39,10 @@ public record InputOrder(
 
   /** Refuses an option that a node of an earlier release would take for part of the address. */
   public void checkKnownAt(int level) {
-    if (awaitedByReaders != null && level < LEVEL_WITH_AWAITED) {
+    if (awaitedByReaders != null && !Gate.AWAITED_OPTION.isOpenAt(level)) {
       throw new IllegalArgumentException(
           "awaited= needs feature level %d, below which no input waits for a table. Once every node runs this release, run `reprise level --raise %1$d`"
-              .formatted(LEVEL_WITH_AWAITED));
+              .formatted(Gate.AWAITED_OPTION.level()));
     }
   }
 

@@ -15,10 +15,10 @@ import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.TableWaits;
 import dev.reprise.runtime.exchange.Barrier;
-import dev.reprise.runtime.exchange.Credit;
 import dev.reprise.runtime.exchange.NodeShuffles;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RunNames;
@@ -361,7 +361,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   void checkForSwamping(long now) {
     if (swamped
         || samples != null
-        || assignment.level() < Credit.PACED_LEVEL
+        || !Gate.PACED_CREDIT.isOpenAt(assignment.level())
         || worker.output.isAwaited()
         || assignment.caution().isUtmost(barriersBefore(injected))) {
       return;

@@ -24,6 +24,7 @@ import dev.reprise.runtime.exchange.Credit;
 import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Outlet;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import java.io.IOException;
@@ -127,7 +128,7 @@ final class Shipper {
 
   /** Lines that are sent at once can't be put in any order afterwards. */
   private void keepPositions(Dataflow dataflow, Plan plan) {
-    if (runner.owner.assignment.level() < StagedPart.FIRST_LEVEL_OF_POSITIONS) {
+    if (!Gate.READING_POSITIONS.isOpenAt(runner.owner.assignment.level())) {
       return;
     }
     var shared = SharedKeys.of(dataflow, plan, it -> urlIfAtOnce(it) == null);

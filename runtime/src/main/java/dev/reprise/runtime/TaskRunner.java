@@ -32,6 +32,7 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.CoordinatorState;
 import dev.reprise.store.manifest.EventAhead;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.Plan;
@@ -560,7 +561,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         task instanceof SourceTask && lastWatermark() != Long.MIN_VALUE ? lastWatermark() : null;
     long dropped = droppedBefore + task.outbox().droppedTimers();
     ShortRows shortRows =
-        task instanceof SourceTask source && owner.assignment.level() >= ShortRows.SINCE_LEVEL
+        task instanceof SourceTask source && Gate.SHORT_ROWS.isOpenAt(owner.assignment.level())
             ? ShortRows.sum(shortBefore, source.shortRows())
             : null;
     List<Position> positions = positions();

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
       "Until then, the nodes write the earlier release's formats, and can be rolled back to it. A"
           + " level can't be lowered."
     },
-    footer = {"", "Examples:", "  reprise level", "  reprise level --raise 7"})
+    footer = {"", "Examples:", "  reprise level", "  reprise level --raise 8"})
 public final class LevelCommand implements Callable<Integer> {
   /** {@code nodes} has the highest level that each supports, by address. */
   record Levels(int level, Map<String, Integer> nodes) {

@@ -23,8 +23,8 @@ import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.MoveCounts;
 import dev.reprise.store.manifest.RunningClock;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
@@ -255,7 +255,7 @@ final class Attempt {
 
   /** Whether tasks can move within this attempt. Otherwise they move only by {@link #retire}. */
   boolean canMove() {
-    return level >= MoveCounts.FIRST_LEVEL && phase != Phase.OVER && moving == null;
+    return Gate.MOVES.isOpenAt(level) && phase != Phase.OVER && moving == null;
   }
 
   /** Whether another leader could carry it on, once this one's node has no tasks. */

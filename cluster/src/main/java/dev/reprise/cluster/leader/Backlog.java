@@ -4,6 +4,7 @@ import dev.reprise.protocol.Context;
 import dev.reprise.protocol.PipelineStatus.Behind;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Setbacks;
@@ -186,7 +187,7 @@ final class Backlog {
         && observedAt - changedAt >= BEHIND_AFTER_MILLIS) {
       draft.add(new Entry.Lagged(new Spell(changedAt, 0, 0)));
     }
-    if (!draft.entries().isEmpty() && runs && context.level.get() >= Lag.FIRST_LEVEL) {
+    if (!draft.entries().isEmpty() && runs && Gate.STORED_LAG.isOpenAt(context.level.get())) {
       note(draft);
     }
   }

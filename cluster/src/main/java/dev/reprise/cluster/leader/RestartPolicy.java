@@ -5,6 +5,7 @@ import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,7 +118,7 @@ final class RestartPolicy {
       unrecorded = null;
     } else if (mayReportIn(draft)) {
       OptionalLong since = durable.stuckSince();
-      if (since.isPresent() && context.level.get() >= Crash.LEVEL_WITH_AHEAD) {
+      if (since.isPresent() && Gate.CRASH_DETAILS.isOpenAt(context.level.get())) {
         unrecorded = unrecorded.inLoopSince(since.getAsLong());
       }
       draft.add(new Entry.Crashed(unrecorded));

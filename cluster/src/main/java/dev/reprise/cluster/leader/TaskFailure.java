@@ -4,6 +4,7 @@ import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.protocol.Context;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.QuotedRecords;
 import java.util.Objects;
 
@@ -35,7 +36,7 @@ final class TaskFailure {
             exception,
             failed.event(),
             failed.crash(),
-            context.level.get() >= Crash.LEVEL_WITH_AHEAD ? failed.ahead() : null,
+            Gate.CRASH_DETAILS.isOpenAt(context.level.get()) ? failed.ahead() : null,
             null);
     return new Outcome(why, true, crash, forLog);
   }

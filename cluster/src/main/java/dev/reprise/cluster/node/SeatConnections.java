@@ -5,8 +5,8 @@ import dev.reprise.protocol.net.Exchange;
 import dev.reprise.protocol.net.Transport;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Neighbours;
-import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.store.manifest.Gate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +45,7 @@ final class SeatConnections implements Neighbours {
   /** What was sent to a node before it left the attempt must not reach it once it is back. */
   private String nameOf(int itsSeat) {
     String attempt = assignment.submission().name() + "/" + assignment.attempt();
-    return assignment.level() < Barrier.FIRST_LEVEL_OF_MOVES ? attempt : attempt + "/" + itsSeat;
+    return !Gate.MOVES.isOpenAt(assignment.level()) ? attempt : attempt + "/" + itsSeat;
   }
 
   /** Blocks until it is connected to its peers. A node with no tasks has none yet. */

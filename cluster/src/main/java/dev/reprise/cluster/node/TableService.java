@@ -12,7 +12,7 @@ import dev.reprise.connect.rewind.PublishedValues;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Amendment;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.io.DataOutputStream;
@@ -96,7 +96,7 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
       case REWIND, SHUT_OUT, FIND_UNMARKED ->
           throw new IOException(
               "that needs a command of this node's release, at feature level "
-                  + Amendment.FIRST_LEVEL);
+                  + Gate.AMENDMENTS.level());
     };
   }
 }

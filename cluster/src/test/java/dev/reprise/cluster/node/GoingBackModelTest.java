@@ -18,7 +18,7 @@ import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.backup.StoreCopy;
-import dev.reprise.store.manifest.Amendment;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
@@ -172,14 +172,14 @@ class GoingBackModelTest {
     var earlier = new DirectoryStore(dir.resolve("earlier"));
     var _ = Secret.readOrCreate(earlier);
     StoreCopy.begin(earlier, new DirectoryStore(dir.resolve("store")), false)
-        .seal(Amendment.FIRST_LEVEL - 1, earlier.url());
+        .seal(Gate.AMENDMENTS.level() - 1, earlier.url());
     submit();
     int before = table.commits().size();
     arrive();
     fork(change(0, false), TableChoice.USUAL);
     settle();
     assertThat(history().amendments()).isEmpty();
-    client.raiseLevel(Amendment.FIRST_LEVEL);
+    client.raiseLevel(Gate.AMENDMENTS.level());
     if (forkedAgain) {
       fork(change(0, false), TableChoice.USUAL);
       settle();

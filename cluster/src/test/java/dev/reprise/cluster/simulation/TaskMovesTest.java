@@ -10,6 +10,7 @@ import dev.reprise.runtime.Report;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.MoveCounts;
 import dev.reprise.store.manifest.Retention;
@@ -399,7 +400,7 @@ class TaskMovesTest {
   @Test
   void belowItsFeatureLevelADrainRestartsTheAttempt() {
     var world = new World(1, 0, 0);
-    world.releaseAt = _ -> new FeatureLevel.Supported(5, MoveCounts.FIRST_LEVEL - 1);
+    world.releaseAt = _ -> new FeatureLevel.Supported(5, Gate.MOVES.level() - 1);
     world.restlessMillis = 1;
     for (int i = 0; i < 3; i++) {
       world.addNode();

@@ -12,9 +12,6 @@ import java.util.function.Supplier;
  * @param code defines the pipeline anew. It is called only when there are records to send
  */
 public record SendConnector(Supplier<Dataflow> code, SentCounts sent) implements Connector {
-  /** Nodes of earlier levels may lack {@code sendTo}. */
-  public static final int FIRST_LEVEL = 7;
-
   private static final String SCHEME = "send";
 
   /** For a sink that is only checked, and is given no record. */

@@ -9,6 +9,7 @@ import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Submission;
@@ -25,8 +26,8 @@ import java.util.Optional;
 public record ForkPrerequisites(Store store, History parent, long firstEpoch) {
   /**
    * What an output's first records build on, if its manifest does not say. That is so for a fork
-   * that was made below {@link Amendment#FIRST_LEVEL}, or from one that never wrote. The nearest
-   * ancestor that has written answers, while the store has it.
+   * that was made below {@link Gate#AMENDMENTS}, or from one that never wrote. The nearest ancestor
+   * that has written answers, while the store has it.
    */
   public static Optional<Amendment.Prerequisite> ofUnanchored(
       Store store, History history, String output, String url) throws IOException {

@@ -10,9 +10,6 @@ import java.util.Set;
  * @param putBack {@code put-back=}: the files that are copies of those which a step back owes
  */
 public record FileAnswers(Feed feed, Set<String> fresh, Set<String> repeats, Set<String> putBack) {
-  /** From this feature level, batches and rotated logs each have their own declaration. */
-  public static final int LEVEL_WITH_FEEDS = 7;
-
   /** What the option {@code repeats} declares. */
   public enum Feed {
     /** {@code ask}: files may grow, and may be put back. */

@@ -6,6 +6,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -34,8 +35,6 @@ public record FileRange(
     long newestMillis,
     String digest,
     @Nullable String planned) {
-  private static final int LEVEL_WITH_LENGTHS = 6;
-
   /** In all of a plan's ranges. Each takes 16 to 36 bytes. */
   private static final int MOST_GROUPS = 16_384;
 
@@ -85,7 +84,7 @@ public record FileRange(
   /** A folder's partition as the nodes of a cluster at that feature level can all read it. */
   public static Plan.Partition atLevel(Plan.Partition partition, int level) {
     FileRange range = of(SourceIntake.forSource(partition));
-    return range == null || level >= LEVEL_WITH_LENGTHS
+    return range == null || Gate.RANGE_LENGTHS.isOpenAt(level)
         ? partition
         : new Plan.Partition(range.name(), range.files, 0, range.newestMillis + " " + range.digest);
   }

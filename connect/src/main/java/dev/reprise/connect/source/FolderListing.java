@@ -2,6 +2,7 @@ package dev.reprise.connect.source;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.store.manifest.Gate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,11 +47,8 @@ final class FolderListing {
    * @param id also has its time of birth, since the tops of all volumes of a kind share an inode
    */
   record Directory(long inode, long id, @Nullable Object key) {
-    /** From this feature level cursors note the id, and before it the inode. */
-    static final int LEVEL_WITH_ID = 6;
-
     long noteAt(int level) {
-      return level >= LEVEL_WITH_ID ? id : inode;
+      return Gate.DIRECTORY_IDS.isOpenAt(level) ? id : inode;
     }
 
     /** The birth is in an id's upper half, and another node may have known it. */

@@ -17,6 +17,7 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -417,9 +418,7 @@ public final class FolderSource implements Source {
 
   /** What a cursor notes of a file's volume. */
   long volumeOf(FolderListing.Entry file) {
-    return file.volume() == null || level < FolderListing.Directory.LEVEL_WITH_ID
-        ? 0
-        : file.volume().id();
+    return file.volume() == null || !Gate.DIRECTORY_IDS.isOpenAt(level) ? 0 : file.volume().id();
   }
 
   /** Whether its subfolder has been linked or mounted anew, as after a move to another disk. */

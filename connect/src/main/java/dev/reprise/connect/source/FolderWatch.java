@@ -15,6 +15,7 @@ import dev.reprise.connect.source.FolderListing.Directory;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -122,7 +123,7 @@ final class FolderWatch {
     this.owns = share::has;
     boolean saysNew = means.answers().feed() == Feed.BATCHES;
     this.newMeansBatches =
-        means.level() >= FileAnswers.LEVEL_WITH_FEEDS
+        Gate.DECLARED_FEEDS.isOpenAt(means.level())
             && (!saysNew
                 || ReadInFolder.isBeforeFirstEpoch(restored)
                 || restored.stream()
@@ -136,7 +137,7 @@ final class FolderWatch {
     this.deleted = new RecentlyDeleted(owns, left);
     var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
     this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil());
-    boolean areLogs = arrivals.areLogs() && means.level() >= FileAnswers.LEVEL_WITH_FEEDS;
+    boolean areLogs = arrivals.areLogs() && Gate.DECLARED_FEEDS.isOpenAt(means.level());
     this.rotated = new RotatedLogs(source, means, deleted, areLogs, gone::add);
     this.archives = new LogArchives(source, means, deleted, owns, positions, left);
     if (checksArchives()) {

@@ -11,6 +11,7 @@ import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.formats.table.PartitionPath;
 import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.Gate;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -28,7 +29,6 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
   /** Files of one layout often share a length and the end of their footer, so more is compared. */
   private static final int END_BYTES = 256 << 10;
 
-  private static final int LEVEL_WITH_END = 6;
   private static final String CHANGED = "has changed since some of it was read";
 
   private final FolderSource source;
@@ -193,7 +193,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
         planned.length()
             + " "
             + planned.note()
-            + (end == null || source.level < LEVEL_WITH_END ? "" : " " + end));
+            + (end == null || !Gate.ROW_FILE_ENDS.isOpenAt(source.level) ? "" : " " + end));
   }
 
   @Override

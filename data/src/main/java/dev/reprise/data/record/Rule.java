@@ -97,7 +97,7 @@ public enum Rule {
   WIDER_WITNESS(7);
 
   /** The version of this release's rules. It is 4 for 0.4.0, 3 for 0.3.0, and 0 before that. */
-  public static final int CURRENT = 7;
+  public static final int CURRENT = 8;
 
   private final int since;
 

@@ -25,9 +25,6 @@ public record Barrier(
     Map<String, Standing> standings,
     Map<String, InputProgress> inputs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Integer> places) {
-  /** The feature level from which tasks can move at a barrier. */
-  public static final int FIRST_LEVEL_OF_MOVES = 7;
-
   public Barrier {
     places = places == null ? List.of() : places;
   }

@@ -4,12 +4,6 @@ import dev.reprise.data.batch.Rows;
 
 /** The terms of flow control, on which both ends of a shuffle must agree. */
 public final class Credit {
-  /**
-   * From this feature level, every node grants each batch's credit as it takes that, and knows
-   * {@link Peer#OVERLAP}. Below it, a sender that kept within a short queue could wait for ever.
-   */
-  public static final int PACED_LEVEL = 6;
-
   /** What may be in flight to one task that is quick enough for it. */
   private static final int TASK_BYTES = 1 << 20;
 

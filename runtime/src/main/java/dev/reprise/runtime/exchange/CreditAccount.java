@@ -1,5 +1,6 @@
 package dev.reprise.runtime.exchange;
 
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,9 +44,7 @@ final class CreditAccount {
   private final Plan.Task consumer;
   private final QueueLimit limit;
 
-  /**
-   * False for a table's rows, or if the consumer's node may be below {@link Credit#PACED_LEVEL}.
-   */
+  /** False for a table's rows, or if the consumer's node may be below {@link Gate#PACED_CREDIT}. */
   private final boolean paced;
 
   private final PollingLock lock = new PollingLock();

@@ -1,6 +1,7 @@
 package dev.reprise.runtime.exchange;
 
 import dev.reprise.host.Threads;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,7 +75,7 @@ public final class NodeShuffles implements Peer {
       Caution caution,
       DriverClock clock,
       Delays delays) {
-    this.paced = node -> level >= Credit.PACED_LEVEL || node.equals(this);
+    this.paced = node -> Gate.PACED_CREDIT.isOpenAt(level) || node.equals(this);
     this.plan = plan;
     this.clock = clock;
     this.nodeOfTask = nodes(here, remote);

@@ -2,6 +2,7 @@ package dev.reprise.runtime.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ class InboxTest {
           PLAN,
           _ -> true,
           null,
-          Credit.PACED_LEVEL,
+          Gate.PACED_CREDIT.level(),
           Caution.NONE,
           () -> nanos / 1_000_000,
           (_, _) -> {});

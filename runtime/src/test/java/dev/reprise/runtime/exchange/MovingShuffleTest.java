@@ -2,6 +2,7 @@ package dev.reprise.runtime.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -214,7 +215,7 @@ class MovingShuffleTest {
                 plan,
                 task -> first.get(task) == seat,
                 task -> wires[first.get(task)],
-                Barrier.FIRST_LEVEL_OF_MOVES,
+                Gate.MOVES.level(),
                 Caution.NONE,
                 () -> 0,
                 (_, action) -> timers.add(action));

@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.output.ReadingPositions;
 import dev.reprise.engine.output.Stamps;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -85,7 +86,7 @@ class ShuffleSimulationTest {
                 plan,
                 task -> place[task] == node,
                 task -> wires[place[task]],
-                Credit.PACED_LEVEL,
+                Gate.PACED_CREDIT.level(),
                 Caution.NONE,
                 () -> 0,
                 (_, action) -> timers.add(action));

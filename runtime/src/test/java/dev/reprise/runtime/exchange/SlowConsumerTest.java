@@ -2,6 +2,7 @@ package dev.reprise.runtime.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -83,13 +84,13 @@ class SlowConsumerTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 100", "1, 5000", "1, 100000", "32, 100", "32, 5000", "32, 100000"})
   void aBarrierWaitsForASecondAndForOneRecordOfEachProducer(int producers, long micros) {
-    connect(producers, Credit.PACED_LEVEL, Caution.NONE);
+    connect(producers, Gate.PACED_CREDIT.level(), Caution.NONE);
     assertThat((run(micros * 1_000, 10_000) - producers) * micros).isLessThan(1_200_000);
   }
 
   @Test
   void aQuickConsumerEarnsItsWholeWindowAndLosesItInAPause() {
-    connect(1, Credit.PACED_LEVEL, Caution.NONE);
+    connect(1, Gate.PACED_CREDIT.level(), Caution.NONE);
     assertThat(run(1_000, 100) * RECORD_BYTES).isGreaterThan(Credit.window(1, 1));
     while (inbox.poll() != null) {
       queued = 0;
@@ -100,20 +101,20 @@ class SlowConsumerTest {
 
   @Test
   void recordsWhoseWaitsOverlapQueueForSeveralWaits() {
-    connect(1, Credit.PACED_LEVEL, Caution.NONE);
+    connect(1, Gate.PACED_CREDIT.level(), Caution.NONE);
     inbox.overlap(2_000 * MILLI);
     assertThat(run(20 * MILLI, 60_000)).isBetween(200L, 700L);
   }
 
   @Test
   void afterSwampingSpeedAloneEarnsNoLongQueue() {
-    connect(1, Credit.PACED_LEVEL, Caution.AFTER_SWAMPING);
+    connect(1, Gate.PACED_CREDIT.level(), Caution.AFTER_SWAMPING);
     assertThat(run(1_000, 100)).isLessThanOrEqualTo(2 * Caution.FIRST_RECORDS);
   }
 
   @Test
   void aNodeThatMayGrantOnlyHalfWindowsIsSentAWholeOne() {
-    connect(1, Credit.PACED_LEVEL - 1, Caution.NONE);
+    connect(1, Gate.PACED_CREDIT.level() - 1, Caution.NONE);
     assertThat(run(100 * MILLI, 1) * RECORD_BYTES).isGreaterThan(Credit.window(1, 1));
   }
 }

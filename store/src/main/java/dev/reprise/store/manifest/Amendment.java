@@ -21,9 +21,6 @@ public record Amendment(
     List<Prerequisite> prerequisites,
     List<String> repaired,
     long departedRecords) {
-  /** The feature level from which a manifest may have one. */
-  public static final int FIRST_LEVEL = 7;
-
   public static final Amendment NONE = new Amendment(Map.of(), List.of(), List.of(), 0);
 
   /**

@@ -41,7 +41,7 @@ final class ChangeFormat {
 
   /** Seals the change after {@code base}, less the runs that it need not list again. */
   static Sealed after(History base, Change whole, FeatureLevel level) {
-    boolean sections = level.get() >= SectionedJson.SINCE_LEVEL;
+    boolean sections = Gate.SECTIONS.isOpenAt(level.get());
     List<TaskSnapshot> before = base.snapshots();
     List<Entry> entries = new ArrayList<>();
     DepartedRuns departures = null;

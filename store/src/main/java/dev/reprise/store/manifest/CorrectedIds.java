@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record CorrectedIds(
     Store store, String pipeline, String repair, long epoch, String operator, int route) {
-  /** The feature level from which they are stored. */
-  public static final int FIRST_LEVEL = 6;
-
   private String folder() {
     return "%s%s/%s/%s.%s/".formatted(Layout.repairs(pipeline), epoch, repair, operator, route);
   }

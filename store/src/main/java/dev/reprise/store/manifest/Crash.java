@@ -25,9 +25,6 @@ public record Crash(
     @Nullable StoredObject evidence,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventAhead ahead,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long firstMillis) {
-  /** The feature level from which {@link #ahead} and {@link #firstMillis} are stored. */
-  public static final int LEVEL_WITH_AHEAD = 6;
-
   /** One whose event has no known place. */
   public Crash(
       long attempt,

@@ -25,8 +25,6 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
   /** How many places that an output has left are remembered, after their epochs have expired. */
   private static final int PLACES_LEFT = 8;
 
-  private static final int LEVEL_OF_PLACES_LEFT = 6;
-
   /**
    * Where an output's epochs went from {@code firstEpoch} on.
    *
@@ -147,7 +145,7 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
 
   /** The same, with only what a cluster of that feature level may store. */
   public Deliveries atLevel(int level) {
-    if (level >= LEVEL_OF_PLACES_LEFT) {
+    if (Gate.PLACES_LEFT.isOpenAt(level)) {
       return this;
     }
     Map<String, Delivery> next = new TreeMap<>(outputs);

@@ -64,9 +64,6 @@ public sealed interface Encoding {
       String subject,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RegistryAvro key)
       implements Registered {
-    /** Nodes of earlier levels know no {@code key}. */
-    public static final int KEYS_LEVEL = 7;
-
     @Override
     public RegistryAvro movedTo(Registered other) {
       RegistryAvro theirs = other.key();

@@ -426,7 +426,7 @@ public final class Manifest {
    */
   private byte[] sealed(History history) throws IOException {
     List<TaskSnapshot> snapshots = history.snapshots();
-    if (level.get() < SectionedJson.SINCE_LEVEL
+    if (!Gate.SECTIONS.isOpenAt(level.get())
         || !ChangeFormat.hasManyRuns(snapshots)
         || open(history.epochs().getLast().commitChange(), true).departures() == null) {
       return level.seal(history);

@@ -10,9 +10,6 @@ package dev.reprise.store.manifest;
  */
 public record MoveCounts(
     long count, long tasks, long lastEpoch, long lastMillis, String lastReason) {
-  /** The feature level from which a task can move without a restart. */
-  public static final int FIRST_LEVEL = 7;
-
   public static final MoveCounts NONE = new MoveCounts(0, 0, 0, 0, "");
 
   MoveCounts plus(long moved, long epoch, long nowMillis, String reason) {

@@ -157,9 +157,6 @@ public record Plan(
 
     /** Its rows have columns that the output does not write. */
     SHARED_ROWS;
-
-    /** The feature level from which a plan may have one. */
-    public static final int FIRST_LEVEL = 6;
   }
 
   /**

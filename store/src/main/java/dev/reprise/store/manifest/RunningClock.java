@@ -10,9 +10,6 @@ import java.util.Objects;
  * @param stoppedMillis how far it is behind the wall clock, throughout one attempt
  */
 public record RunningClock(long stoppedMillis) {
-  /** Below this feature level no snapshot may have its time, so it is the wall clock. */
-  private static final int SINCE_LEVEL = 7;
-
   /** The clock of an attempt that starts now. */
   public static RunningClock resumed(List<TaskSnapshot> from, long wallMillis, int level) {
     long last =
@@ -34,7 +31,7 @@ public record RunningClock(long stoppedMillis) {
    * alarm. No run shows alarms, so a task that may have them notes a time itself.
    */
   public static boolean countsFor(TaskSnapshot snapshot, int level) {
-    return level >= SINCE_LEVEL
+    return Gate.RUNNING_CLOCK.isOpenAt(level)
         && (snapshot.runningMillis() != null || snapshot.runs().stream().anyMatch(Run::alarms));
   }
 

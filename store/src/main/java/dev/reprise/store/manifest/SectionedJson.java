@@ -32,8 +32,6 @@ import java.util.zip.InflaterInputStream;
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record SectionedJson(Store store, String name, byte[] start, int frontBytes, Section head) {
-  static final int SINCE_LEVEL = 7;
-
   private static final byte[] MARK = "{\"head\":".getBytes(US_ASCII);
 
   record Section(long offset, int length, int crc32c) {}

@@ -51,9 +51,7 @@ public record Setbacks(
    * @param worstMillis the most that that has been in this spell
    */
   public record Lag(
-      Map<String, Long> usualMillis, long keptUpMillis, long waitedMillis, long worstMillis) {
-    public static final int FIRST_LEVEL = 7;
-  }
+      Map<String, Long> usualMillis, long keptUpMillis, long waitedMillis, long worstMillis) {}
 
   /** The spell that has not ended, if there is one. */
   public @Nullable Spell open() {

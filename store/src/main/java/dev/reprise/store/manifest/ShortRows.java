@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param first where the first of them is, such as {@code a.csv line 1 of sales}
  */
 public record ShortRows(long count, String first) {
-  /** The feature level from which snapshots have them. */
-  public static final int SINCE_LEVEL = 7;
-
   /** Null if there are none. */
   public static @Nullable ShortRows in(List<TaskSnapshot> snapshots) {
     ShortRows all = null;

@@ -25,9 +25,6 @@ public record StagedPart(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredObject order,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean intents,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredObject positions) {
-  /** The feature level from which tasks send and stage reading positions. */
-  public static final int FIRST_LEVEL_OF_POSITIONS = 7;
-
   public StagedPart(String output, int route, StoredObject object, long lines) {
     this(output, route, object, lines, null, null, null, null);
   }

@@ -15,12 +15,12 @@ import java.util.zip.CRC32C;
  * How the manifest and the control plane store a value: as text that a person can read.
  *
  * <pre>
- * reprise 7 9f3c01ab\n     the format's version, and the CRC32C of that and the rest
+ * reprise 8 9f3c01ab\n     the format's version, and the CRC32C of that and the rest
  * {"number":7,...}         JSON
  * </pre>
  */
 public final class VersionedJson {
-  public static final int VERSION = 7;
+  public static final int VERSION = 8;
 
   private static final String FORMAT = format(VERSION);
 

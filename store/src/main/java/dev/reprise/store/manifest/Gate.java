@@ -1,0 +1,66 @@
+package dev.reprise.store.manifest;
+
+/**
+ * Everything that waits for a {@link FeatureLevel}, since a node of an earlier release would drop
+ * it, misread it or refuse it. Changes in what a task computes are listed in {@code Rule}, whose
+ * version is the same number, and those in what a script means in {@code PlanRule}.
+ */
+public enum Gate {
+  /**
+   * Every node grants each batch's credit as it takes that, and knows of overlap. Before, a sender
+   * that kept within a short queue could wait for ever.
+   */
+  PACED_CREDIT(6),
+  /** The cursor of a range of files holds their lengths. */
+  RANGE_LENGTHS(6),
+  /** The cursor of a file of rows holds a checksum of its end. */
+  ROW_FILE_ENDS(6),
+  /** Cursors note a directory's id, in place of its inode. */
+  DIRECTORY_IDS(6),
+  /** A repair stores {@link CorrectedIds}. */
+  CORRECTED_IDS(6),
+  /** A {@link Crash} has the event that was ahead, and the time of the first such crash. */
+  CRASH_DETAILS(6),
+  /** A plan may have a {@link Plan.Tenancy}. */
+  TENANCIES(6),
+  /** {@link Deliveries} remembers the places that an output has left. */
+  PLACES_LEFT(6),
+
+  /** A task can move at a barrier, without a restart. */
+  MOVES(7),
+  /** Batches and rotated logs each have their own declaration. */
+  DECLARED_FEEDS(7),
+  /** A pipeline may use {@code sendTo}. */
+  SEND_TO(7),
+  /** An input may say whether its table's readers wait for it. */
+  AWAITED_OPTION(7),
+  /** An encoding for the schema registry may have a key. */
+  REGISTRY_KEYS(7),
+  /** Snapshots have {@link ShortRows}. */
+  SHORT_ROWS(7),
+  /** The manifest has a pipeline's {@link Setbacks.Lag}. */
+  STORED_LAG(7),
+  /** Snapshots have the time of the {@link RunningClock}. Before, that is the wall clock. */
+  RUNNING_CLOCK(7),
+  /** Tasks send and stage reading positions. */
+  READING_POSITIONS(7),
+  /** Large changes and summaries are stored in sections. */
+  SECTIONS(7),
+  /** A manifest may have an {@link Amendment}. */
+  AMENDMENTS(7);
+
+  private final int level;
+
+  Gate(int level) {
+    this.level = level;
+  }
+
+  /** The first level at which it is open. */
+  public int level() {
+    return level;
+  }
+
+  public boolean isOpenAt(int clusterLevel) {
+    return clusterLevel >= level;
+  }
+}
