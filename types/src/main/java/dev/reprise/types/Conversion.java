@@ -62,7 +62,7 @@ record Conversion(TypeUse stored, Transform to, Transform from, boolean mutable,
         true);
   }
 
-  private record Own(Converter<Object, Object> converter, boolean stores, String where)
+  record Own(Converter<Object, Object> converter, boolean stores, String where)
       implements Transform {
     @Override
     public Object of(Object value) {

@@ -9,6 +9,7 @@ import dev.reprise.api.GenericType;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Sender;
 import dev.reprise.api.internal.KeylessProcess;
+import dev.reprise.api.internal.StateSettings;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Where the pipeline's code attaches more steps: one point, or after a union several. */
 record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points)
-    implements Flow<T>, KeylessProcess<T> {
+    implements Flow<T>, KeylessProcess<T>, StateSettings.OfFlow {
   /** A place in a stage's tree of steps. */
   record Point(Stage stage, Class<?> type, List<FusedStep> steps) {
     void add(FusedStep step) {
@@ -148,6 +149,11 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points)
     writeTo(output);
     builder.checksOfCodecs.add(() -> TypeChecks.checkDecoded(Format.json(), type));
     builder.senders.put(output, new DeclaredSender<>(type, opener));
+  }
+
+  @Override
+  public StateSettings settingsOfOperator() {
+    return points.getFirst().stage.state().toComplete();
   }
 
   /** Another flow out of this one's operator, such as its late records. */

@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.internal.StateSettings;
 import dev.reprise.data.codec.Codecs;
 import org.apache.avro.Schema;
 
@@ -14,5 +15,10 @@ public record BroadcastTable<K, T, V>(
   @Override
   public Schema stateSchema() {
     return Codecs.of(valueType).schema();
+  }
+
+  @Override
+  public void describe(StateSettings settings) {
+    settings.setting("kind", "a broadcast table");
   }
 }

@@ -181,6 +181,11 @@ public final class Dataflow {
     return definedBy;
   }
 
+  /** Null if it is Java code. */
+  public @Nullable Scripted script() {
+    return script;
+  }
+
   public ParameterUse parameterUse() {
     return parameterUse;
   }

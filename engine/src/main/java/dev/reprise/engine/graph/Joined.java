@@ -2,6 +2,7 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.JoinedFlow;
 import dev.reprise.api.Windows;
+import dev.reprise.api.internal.StateSettings;
 import dev.reprise.state.collection.TreeSchemas;
 import java.util.List;
 import org.apache.avro.Schema;
@@ -53,5 +54,13 @@ public record Joined<K, A, B, R>(
             .noDefault()
             .endRecord();
     return reach instanceof InWindows in ? ZoneHistory.noted(sides, in.windows()) : sides;
+  }
+
+  @Override
+  public void describe(StateSettings settings) {
+    settings
+        .setting("kind", outer ? "an outer join" : "a join")
+        .setting("reach", reach)
+        .setting("lateness", latenessMillis + " ms");
   }
 }

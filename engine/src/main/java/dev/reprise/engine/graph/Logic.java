@@ -8,6 +8,7 @@ import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.StateField;
 import dev.reprise.api.WindowedFlow;
 import dev.reprise.api.Windows;
+import dev.reprise.api.internal.StateSettings;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.SetAside;
@@ -75,6 +76,9 @@ public sealed interface Logic {
 
     /** Its doc has the settings that give the state its meaning, which no upgrade may change. */
     Schema stateSchema();
+
+    /** Gives every setting and function that the meaning of its stored bytes depends on. */
+    void describe(StateSettings settings);
   }
 
   /**
@@ -149,6 +153,29 @@ public sealed interface Logic {
       return state;
     }
 
+    /** A lifetime is left out, since an upgrade gives the stored state its new one. */
+    @Override
+    public void describe(StateSettings settings) {
+      settings.setting("kind", "a process");
+      for (StateField<?> field : fields) {
+        String kind =
+            switch (field) {
+              case StateField.OfList<?> _ -> "a list";
+              case StateField.OfMap<?, ?> _ -> "a map";
+              case StateField.OfSortedMap<?, ?> _ -> "a sorted map";
+              case StateField.OfTotal<?, ?> _ -> "a total";
+              case StateField.OfTimers<?> it -> it.onClock() ? "clock timers" : "timers";
+            };
+        settings.setting("field " + field.name(), "kind", kind);
+      }
+      if (hasTimerFunction()) {
+        settings.setting("timer function, without which a timer that is set fails,", "use", true);
+      }
+      if (outOfOrder != null) {
+        settings.setting("inTimeOrder, for which records may be waiting,", "use", true);
+      }
+    }
+
     /** Whether a key's value is the pipeline's own and nothing more. */
     public boolean isPlain() {
       return fields.isEmpty() && lifetimeMillis == 0 && outOfOrder == null && onEnd == null;
@@ -211,6 +238,12 @@ public sealed interface Logic {
               .noDefault()
               .endRecord();
       return ZoneHistory.noted(panes, windows);
+    }
+
+    @Override
+    public void describe(StateSettings settings) {
+      settings.setting("kind", windows).setting("lateness", latenessMillis + " ms");
+      StateDescription.totalsOf(aggregates, settings);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.WindowedFlow;
+import dev.reprise.api.internal.StateSettings;
 import dev.reprise.state.collection.TreeSchemas;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -47,5 +48,16 @@ public record Sessions<K, T, R>(
                 "OlderSessions", "sessions", List.of(Long.class), aggregates))
         .noDefault()
         .endRecord();
+  }
+
+  @Override
+  public void describe(StateSettings settings) {
+    settings.setting("kind", "sessions").setting("lateness", latenessMillis + " ms");
+    if (gapMillis instanceof FixedGap<?> fixed) {
+      settings.setting("gap", fixed.millis() + " ms");
+    } else {
+      settings.<T>placing("gap function", record -> gapMillis.applyAsLong(record) + " ms");
+    }
+    StateDescription.totalsOf(aggregates, settings);
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Stage {
   private String name;
   private final Logic logic;
+  private final StateDescription state;
   private final List<FusedStep> steps = new ArrayList<>();
   private final List<Plan.Port> ports = new ArrayList<>();
   private final List<TableHandle<?, ?>> tables = new ArrayList<>();
@@ -27,13 +28,18 @@ public final class Stage {
   private Predicate<Class<?>> mayChange = type -> Mutability.of(type).asDecoded();
 
   Stage(String name, Logic logic) {
+    this(name, logic, new StateDescription(logic));
+  }
+
+  private Stage(String name, Logic logic, StateDescription state) {
     this.name = name;
     this.logic = logic;
+    this.state = state;
   }
 
   /** The stage as one task runs it. */
   public Stage runBy(LogHeader start) {
-    var own = new Stage(name, new SavedState(start).in(logic));
+    var own = new Stage(name, new SavedState(start).in(logic), state);
     own.steps.addAll(steps);
     own.ports.addAll(ports);
     own.tables.addAll(tables);
@@ -74,6 +80,11 @@ public final class Stage {
 
   public Logic logic() {
     return logic;
+  }
+
+  /** What its state means. */
+  public StateDescription state() {
+    return state;
   }
 
   /** The steps that take each of the logic's results, in order. */

@@ -40,6 +40,31 @@ record ScriptMeanings(
     return refusal;
   }
 
+  /** See {@link StateChanges#of}. */
+  static List<String> changesOf(String operator, Scripted was, Scripted is) {
+    Scripted.Part old = partOf(was, operator, false);
+    Scripted.Part part = partOf(is, operator, false);
+    if (old == null || part == null) {
+      return old == null && part == null ? List.of() : List.of("only one script gives it state");
+    }
+    Scripted.Basis had = was.bases().get(old.id());
+    Scripted.Basis has = is.bases().get(part.id());
+    if (!basis(old, had, has).meaning().equals(basis(part, has, had).meaning())) {
+      return List.of(
+          "it or its input has another meaning (was: %s; now: %s)"
+              .formatted(described(old, was, is), described(part, is, was)));
+    }
+    String function = changedFunction(was, is, had, has, true);
+    return function == null ? List.of() : List.of("the code of " + function + " has changed");
+  }
+
+  private static Scripted.@Nullable Part partOf(Scripted script, String name, boolean output) {
+    return script.parts().stream()
+        .filter(it -> it.name().equals(name) && it.output() == output)
+        .findAny()
+        .orElse(null);
+  }
+
   /** The same words may mean another thing in another plan version. */
   private static String described(Scripted.Part part, Scripted script, Scripted other) {
     return part.description()
@@ -54,11 +79,7 @@ record ScriptMeanings(
     for (Scripted.Part part : is.parts()) {
       Scripted.Basis had = earlier.get(part.id());
       Scripted.Basis has = later.get(part.id());
-      Scripted.Part old =
-          was.parts().stream()
-              .filter(it -> it.name().equals(part.name()) && it.output() == part.output())
-              .findAny()
-              .orElse(null);
+      Scripted.Part old = partOf(was, part.name(), part.output());
       String updater = part.updatedBy().stream().filter(atRisk::contains).findFirst().orElse(null);
       boolean hasState = !part.output() && atRisk.contains(part.name());
       boolean byKey = has == null ? part.output() : has.byKey();
@@ -95,7 +116,7 @@ record ScriptMeanings(
                 updater);
       }
       if (old != null && (hasState || (updater != null && !kept.contains(part.name())))) {
-        String function = changedFunction(had, has, hasState);
+        String function = changedFunction(was, is, had, has, hasState);
         if (function != null) {
           return ("%1$s (%2$s) can't carry on, since the code of %3$s has changed. To start it"
                   + " afresh, rename it with SELECT /*+ NAME('other') */ and add --drop %4$s."
@@ -117,8 +138,12 @@ record ScriptMeanings(
         : new Scripted.Basis(part.meaning(), part.updates(), List.of(), List.of(), false);
   }
 
-  private @Nullable String changedFunction(
-      Scripted.@Nullable Basis before, Scripted.@Nullable Basis now, boolean ofState) {
+  private static @Nullable String changedFunction(
+      Scripted was,
+      Scripted is,
+      Scripted.@Nullable Basis before,
+      Scripted.@Nullable Basis now,
+      boolean ofState) {
     if (now == null) {
       return null;
     }
