@@ -51,8 +51,10 @@ public final class CodeFiles {
     List<String> advice = new ArrayList<>();
     if (file.dueToBeCompiled()) {
       advice.add(
-          "the script is due to be recompiled, since it lacks this release's fixes to SQL; run "
-              + upgrade);
+          "the script is due to be recompiled, since it lacks these fixes to SQL: %s. To get them, run %s"
+              .formatted(
+                  String.join("; ", LibraryFix.lackedBy(LibraryFix.Library.SQL, file.sqlEdition())),
+                  upgrade));
     }
     int version = planVersionAfter(running);
     if (version < PlanRule.CURRENT) {

@@ -20,11 +20,18 @@ abstract class ControlCommand extends PipelineCommand {
     return Exit.OK;
   }
 
+  boolean changesCode() {
+    return false;
+  }
+
   @Override
   protected final int run(Store store) throws IOException {
     try (var client = ClusterClient.connect(store)) {
       PipelineStatus status = ask(client);
       Terminal.print(format.of(status));
+      if (changesCode()) {
+        format.adviseOnJar(store, status);
+      }
       return exitCode(status);
     }
   }

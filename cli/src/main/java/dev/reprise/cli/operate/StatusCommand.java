@@ -5,6 +5,7 @@ import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.StoreOption;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
+import dev.reprise.client.ClusterStore;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Store;
 import java.io.IOException;
@@ -34,7 +35,9 @@ public final class StatusCommand implements Callable<Integer> {
       all.stream()
           .sorted(Comparator.comparing(it -> it.problem() == null && it.behind() == null))
           .forEach(status -> Terminal.print(format.of(status)));
-      if (all.isEmpty()) {
+      if (name != null && !(store instanceof ClusterStore)) { // A token may not allow reading code.
+        format.adviseOnJar(store, all.getFirst());
+      } else if (all.isEmpty()) {
         Terminal.note("The cluster is up, and has no pipelines. Start one with: reprise submit");
       }
     }

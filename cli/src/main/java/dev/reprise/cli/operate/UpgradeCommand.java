@@ -125,6 +125,11 @@ public final class UpgradeCommand extends ControlCommand {
   }
 
   @Override
+  boolean changesCode() {
+    return true;
+  }
+
+  @Override
   int exitCode(PipelineStatus status) {
     return leftKeys ? Verdict.Outcome.CANNOT_VERIFY.exitCode() : super.exitCode(status);
   }

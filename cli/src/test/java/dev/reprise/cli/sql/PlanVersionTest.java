@@ -40,6 +40,15 @@ class PlanVersionTest {
   }
 
   @Test
+  void aScriptIsToldJustTheFixesThatItsReleaseLacks() {
+    assertThat(CodeFiles.adviceOn(running(new CodeFile("job.sql", "00-sql2"))))
+        .contains("recompiled", "the deletion of a row from before")
+        .doesNotContain("release 0.7.0");
+    assertThat(CodeFiles.adviceOn(running(new CodeFile("job.sql", "00"))))
+        .contains("release 0.7.0", "the deletion of a row from before");
+  }
+
+  @Test
   void aJarGetsNoAdvice() {
     assertThat(CodeFiles.adviceOn(running(new CodeFile("job.jar", "00")))).isNull();
   }

@@ -58,22 +58,30 @@ public record CodeFile(
   }
 
   /**
-   * How a script's digest ends. Raise the number when a fix reaches only the scripts that are
+   * The number that ends a script's digest. Raise it when a fix reaches only the scripts that are
    * compiled anew. Release 0.5.0 wrote none.
    */
-  private static final String COMPILER = "-sql2";
+  private static final int SQL_EDITION = 3;
+
+  private static final String SQL = "-sql";
 
   public static CodeFile ofScript(String name, String sourceDigest) {
-    return new CodeFile(name, sourceDigest + COMPILER);
+    return new CodeFile(name, sourceDigest + SQL + SQL_EDITION);
   }
 
   /** The digest of what the user gave, whichever release compiled it. */
   public String sourceDigest() {
-    return digest.replaceFirst("-sql\\d+$", "");
+    return digest.replaceFirst(SQL + "\\d+$", "");
+  }
+
+  /** The edition of SQL's compiler and library that a script has. */
+  public int sqlEdition() {
+    String end = digest.substring(sourceDigest().length());
+    return end.isEmpty() ? 0 : Integer.parseInt(end.substring(SQL.length()));
   }
 
   /** Whether it is a script that was compiled without this release's fixes. */
   public boolean dueToBeCompiled() {
-    return isScript() && !digest.endsWith(COMPILER);
+    return isScript() && sqlEdition() < SQL_EDITION;
   }
 }

@@ -1,0 +1,41 @@
+package dev.reprise.client;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A fix to code of which each pipeline has its own copy, so that no new release of the nodes brings
+ * it. A library's <i>edition</i> rises with each release that has such fixes.
+ */
+enum LibraryFix {
+  SQL_OF_0_7(Library.SQL, 2, "those of release 0.7.0, which its changelog lists"),
+  EARLIER_ROWS_ARE_DELETED(
+      Library.SQL,
+      3,
+      "the deletion of a row from before the script's start reaches a keyed output");
+
+  enum Library {
+    /** A script's edition ends its digest, and is raised in {@code CodeFile}. */
+    SQL,
+    /** A jar has the file {@code dev/reprise/flink/edition-N}, or else the first edition. */
+    FLINK
+  }
+
+  private final Library library;
+  private final int edition;
+  private final String effect;
+
+  LibraryFix(Library library, int edition, String effect) {
+    this.library = library;
+    this.edition = edition;
+    this.effect = effect;
+  }
+
+  /** What later editions do better than this one, in words for a user. */
+  static List<String> lackedBy(Library library, int edition) {
+    return Stream.of(values())
+        .filter(it -> it.library == library && it.edition > edition)
+        .map(it -> it.effect)
+        .toList();
+  }
+}
