@@ -16,7 +16,7 @@ public interface Sender<T> {
   /**
    * A committed record.
    *
-   * @param id names it for ever; {@code reprise trace} takes it
+   * @param id names it for ever, among the records of all pipelines; {@code reprise trace} takes it
    * @param json its line, as {@code writeTo} would publish it and {@code reprise find} shows it
    */
   record Item<T>(String id, T value, String json) {}

@@ -63,6 +63,27 @@ class SendingIT {
     }
   }
 
+  @Test
+  void twoPipelinesNeverGiveOneId() throws Exception {
+    Files.createDirectory(dir.resolve("in"));
+    pay(1);
+    try (var service = new StatementService()) {
+      ok("cluster up --dir cluster --nodes 1");
+      for (String name : List.of("first", "second")) {
+        ok(
+            "submit %s --name %s --parallelism 1 --in payments=in --out statements=%s --out cache=%2$s-cache --wait"
+                .formatted(JAR, name, service.url()));
+      }
+
+      assertThat(service.records()).hasSize(2 * ACCOUNTS);
+      String id = service.records().keySet().iterator().next();
+      assertThat(run("trace second " + id).exitedWith(Exit.USAGE).err())
+          .contains("another pipeline sent it");
+    } finally {
+      run("cluster down --dir cluster");
+    }
+  }
+
   /** The service has applied a batch that no node has heard of, and more records are being made. */
   private void killWhileSending(StatementService service, int node) throws Exception {
     var gate = new CompletableFuture<Boolean>();
@@ -142,7 +163,8 @@ class SendingIT {
   private void replayInEveryWay(String id) throws Exception {
     String epoch = epochIn(id).replaceFirst(".*e", "");
     Files.writeString(dir.resolve("pom.xml"), "<project/>");
-    assertThat(ok("find b --field account=debtor")).contains(id);
+    assertThat(ok("find b --field account=debtor"))
+        .contains(id.substring(0, id.lastIndexOf('-')) + " ");
     assertThat(ok("trace b " + id)).contains("debtor");
     ok("fetch b --chain %s -o line.bundle".formatted(id));
     assertThat(ok("replay line.bundle --allow-io")).startsWith("identical");

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names one output for ever, as in {@code estimate.3.a1.e7.r0.18204}: operator, task, attempt,
@@ -16,7 +17,7 @@ import java.util.regex.Pattern;
 public record OutputId(String operator, int task, long attempt, long epoch, int route, long line) {
   private static final Pattern FORM =
       Pattern.compile(
-          "(.+)\\.(\\d{1,9})\\.a(\\d{1,18})\\.e(\\d{1,18})\\.r(\\d{1,9})\\.(\\d{1,18})");
+          "(.+)\\.(\\d{1,9})\\.a(\\d{1,18})\\.e(\\d{1,18})\\.r(\\d{1,9})\\.(\\d{1,18})(?:-([0-9a-f]{16}))?");
 
   public static OutputId parse(String text) {
     Matcher parts = FORM.matcher(text.strip());
@@ -36,6 +37,12 @@ public record OutputId(String operator, int task, long attempt, long epoch, int 
         Long.parseLong(parts.group(4)),
         Integer.parseInt(parts.group(5)),
         Long.parseLong(parts.group(6)));
+  }
+
+  /** The attempt's token, if the text is an id as a client of {@code sendTo} got it with one. */
+  public static @Nullable String tokenIn(String text) {
+    Matcher parts = FORM.matcher(text.strip());
+    return parts.matches() ? parts.group(7) : null;
   }
 
   /** The task that wrote this output, or a refusal if the capture has no such output. */

@@ -13,6 +13,7 @@ import dev.reprise.incident.search.KeyHistory;
 import dev.reprise.incident.trace.Lineage;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.EventId;
+import dev.reprise.replay.OutputId;
 import dev.reprise.replay.Selection;
 import dev.reprise.store.Store;
 import java.util.List;
@@ -110,7 +111,7 @@ public final class TraceCommand extends PipelineCommand {
     Lineage lineage =
         remote.trace(
             new Selection.Chain(start, epochs, Selection.Chain.Width.LINE), new ProgressNotes());
-    if (!lineage.id().equals(start.strip())) {
+    if (!lineage.id().equals(start.strip()) && OutputId.tokenIn(start) == null) {
       Terminal.note(
           (EventId.parse(lineage.id()) == null
                   ? "A repair wrote %s to correct %s, which came about like this."

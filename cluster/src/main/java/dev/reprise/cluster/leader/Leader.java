@@ -579,7 +579,7 @@ public final class Leader {
             addresses,
             restarts.reason(next),
             movePolicy.seats(next, seating),
-            guard.token(fence, next.nextAttempt())));
+            guard.token(fence, next)));
     LastCursors.incur(draft);
     return seating;
   }

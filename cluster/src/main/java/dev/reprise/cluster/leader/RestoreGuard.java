@@ -2,6 +2,7 @@ package dev.reprise.cluster.leader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.connect.send.SendConnector;
 import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.sink.ForeignEpoch;
 import dev.reprise.connect.sink.PartSink;
@@ -15,7 +16,9 @@ import dev.reprise.store.manifest.AwaitedRestore;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Footprint;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Pedigree;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -167,13 +170,23 @@ final class RestoreGuard {
   }
 
   /** A process's id is random, and it leads under each fence once, so no token comes twice. */
-  String token(Fence fence, long attempt) {
-    return token(context.self.id() + "/" + fence + "/" + attempt);
+  String token(Fence fence, History next) {
+    boolean endsIds =
+        Gate.UNIQUE_SENT_IDS.isOpenAt(context.level.get())
+            && next.version().submission().outputs().values().stream()
+                .anyMatch(SendConnector::handles);
+    return token(
+        context.self.id() + "/" + fence + "/" + next.nextAttempt(),
+        endsIds ? Layout.LONG_TOKEN_DIGITS : TOKEN_DIGITS);
   }
 
   static String token(String unique) {
+    return token(unique, TOKEN_DIGITS);
+  }
+
+  private static String token(String unique, int digits) {
     return HexFormat.of()
         .toHexDigits(
-            UUID.nameUUIDFromBytes(unique.getBytes(UTF_8)).getLeastSignificantBits(), TOKEN_DIGITS);
+            UUID.nameUUIDFromBytes(unique.getBytes(UTF_8)).getLeastSignificantBits(), digits);
   }
 }

@@ -15,6 +15,7 @@ import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -101,10 +102,11 @@ final class SendingSink implements ParallelSink {
     }
 
     void run() throws IOException {
+      String end = Layout.endOfSentIds(part.name());
       part.readInto((id, message) -> {
         if (read++ >= taken) {
           byte[] value = message.value();
-          batch.add(new Line(id, value == null ? "null" : new String(value, UTF_8)));
+          batch.add(new Line(id + end, value == null ? "null" : new String(value, UTF_8)));
         }
         if (batch.size() == options.batch()) {
           flush();

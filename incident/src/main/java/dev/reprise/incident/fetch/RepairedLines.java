@@ -19,12 +19,25 @@ final class RepairedLines {
 
   private RepairedLines() {}
 
-  /** Any other id stays as it is. */
+  /** Any other id stays as it is, less the end that {@code sendTo} gave it. */
   static String original(Archive archive, String id) throws IOException, CannotVerify {
     if (EventId.parse(id) != null) {
       return id;
     }
     OutputId own = OutputId.parse(id);
+    String token = OutputId.tokenIn(id);
+    if (token != null) {
+      if (archive
+          .history()
+          .epoch(own.epoch())
+          .filter(it -> !token.equals(it.token()))
+          .isPresent()) {
+        throw new IllegalArgumentException(
+            "%s has no output %s: another pipeline sent it, or a history that a restore left behind"
+                .formatted(archive.pipeline(), id.strip()));
+      }
+      return own.toString();
+    }
     String repair =
         archive
             .history()

@@ -32,6 +32,9 @@ public enum Gate {
   DECLARED_FEEDS(7),
   /** A pipeline may use {@code sendTo}. */
   SEND_TO(7),
+
+  /** The ids that {@code sendTo} gives have an {@linkplain Layout#endOfSentIds end}. */
+  UNIQUE_SENT_IDS(8),
   /** An input may say whether its table's readers wait for it. */
   AWAITED_OPTION(7),
   /** An encoding for the schema registry may have a key. */

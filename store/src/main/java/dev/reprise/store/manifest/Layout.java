@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The names of a pipeline's objects. A data object's name holds its attempt and its epoch. */
 public final class Layout {
+  /** The length of the token of an attempt whose ids go to a client of {@code sendTo}. */
+  public static final int LONG_TOKEN_DIGITS = 16;
+
+  private static final Pattern LONG_TOKEN =
+      Pattern.compile("-p\\d{6}\\.([0-9a-f]{" + LONG_TOKEN_DIGITS + "})\\.[^-]+$");
+
   public enum Kind {
     STATE,
     OUTPUT,
@@ -153,6 +159,18 @@ public final class Layout {
   /** What the ids of a route's outputs in an epoch start with. Each ends in its count from 0. */
   public static String outputIds(String operator, int task, long attempt, long epoch, int route) {
     return operator + "." + task + ".a" + attempt + ".e" + epoch + ".r" + route + ".";
+  }
+
+  /**
+   * What follows the ids that a client of {@code sendTo} is given of a part's records, by which
+   * they differ from those of every other pipeline and history. It is empty unless the token is
+   * long, since an earlier release may have sent the same records without it.
+   *
+   * @param published the part's name
+   */
+  public static String endOfSentIds(String published) {
+    Matcher token = LONG_TOKEN.matcher(published);
+    return token.find() ? "-" + token.group(1) : "";
   }
 
   /** The attempt that some {@link #outputIds} name. */
