@@ -6,6 +6,7 @@ import java.io.Serializable;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -34,6 +35,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -188,6 +190,16 @@ final class ClassLayout {
   /** Whether it is a collection or a map that comes back as its own class. */
   boolean isRemadeAsItself() {
     return (kind == Kind.COLLECTION || kind == Kind.MAP) && name.equals(type.getName());
+  }
+
+  /** The values of an object's fields, or the elements of an array. */
+  List<@Nullable Object> partsOf(Object value) {
+    List<@Nullable Object> parts = new ArrayList<>();
+    for (int i = 0; kind == Kind.ARRAY && i < Array.getLength(value); i++) {
+      parts.add(Array.get(value, i));
+    }
+    fields.values().forEach(field -> parts.add(valueOf(field, value)));
+    return parts;
   }
 
   static @Nullable Object valueOf(Field field, Object holder) {

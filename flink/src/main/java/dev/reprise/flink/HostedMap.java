@@ -16,7 +16,10 @@ import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A map state. Flink's may hold null values, whose keys are stored apart. */
+/**
+ * A map state. Flink's may hold null values, whose keys are stored apart. The private methods take
+ * keys in their stored form.
+ */
 final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapState<K, V>, HeldState {
   private final KeyedCall<?, ?> call;
   private final StoredForm<K> keyType;
@@ -27,8 +30,8 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
   private final StateField<MapState<Object, Boolean>> nulls;
   private final StateField<MapState<Object, Long>> written;
 
-  /** The values that the function may change before this call ends, by their stored keys. */
-  private final Map<Object, V> held = new LinkedHashMap<>();
+  /** The values that the function may change before this call ends. */
+  private final Map<MapKey, V> held = new LinkedHashMap<>();
 
   HostedMap(
       KeyedCall<?, ?> call,
@@ -48,25 +51,28 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
 
   @Override
   public @Nullable V get(@Nullable K key) {
-    if (key == null || !survivesRead(key)) {
-      return null;
-    }
-    Object storedKey = keyType.storeKey(key);
-    V known = mutable ? held.get(storedKey) : null;
-    if (known != null) {
-      return known;
-    }
-    Object value = call.get(stored).get(storedKey);
-    return value == null ? null : hold(storedKey, valueType.load(value));
+    return key == null ? null : valueAt(keyType.storeKey(key));
   }
 
-  private V hold(Object key, V value) {
-    return mutable ? held.computeIfAbsent(key, _ -> value) : value;
+  private @Nullable V valueAt(Object key) {
+    Object value = survivesRead(key) ? call.get(stored).get(key) : null;
+    return value == null ? null : loaded(key, value);
+  }
+
+  /** The object that the function already has for this entry, if any. */
+  private V loaded(Object key, Object value) {
+    return mutable
+        ? held.computeIfAbsent(new MapKey(key, keyType), _ -> valueType.load(value))
+        : valueType.load(value);
   }
 
   @Override
   public boolean contains(@Nullable K key) {
-    return key != null && survivesRead(key) && isStored(keyType.storeKey(key));
+    return key != null && has(keyType.storeKey(key));
+  }
+
+  private boolean has(Object key) {
+    return survivesRead(key) && isStored(key);
   }
 
   private boolean isStored(Object key) {
@@ -74,19 +80,18 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
   }
 
   /** Removes the key's entry if that has expired, and otherwise renews it if reading does. */
-  private boolean survivesRead(K key) {
+  private boolean survivesRead(Object key) {
     if (lifetime == null) {
       return true;
     }
-    Object storedKey = keyType.storeKey(key);
-    Long time = call.get(written).get(storedKey);
+    Long time = call.get(written).get(key);
     if (time != null && lifetime.hasExpired(time)) {
-      remove(key);
+      erase(key);
       return false;
     }
     // An entry from before an upgrade gave the state a lifetime starts its life now.
-    if (time == null ? isStored(storedKey) : lifetime.renewsOnRead) {
-      call.get(written).put(storedKey, lifetime.stamp());
+    if (time == null ? isStored(key) : lifetime.renewsOnRead) {
+      call.get(written).put(key, lifetime.stamp());
     }
     return true;
   }
@@ -96,19 +101,25 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
     if (key == null) {
       throw NotHosted.because("a null key in the map state " + stored.name(), "use another key");
     }
-    Object storedKey = keyType.storeKey(key);
-    held.remove(storedKey);
+    write(keyType.storeKey(key), value);
+  }
+
+  private void write(Object key, @Nullable V value) {
     if (value == null) {
-      call.get(stored).remove(storedKey);
-      call.get(nulls).put(storedKey, true);
+      release(key);
+      call.get(stored).remove(key);
+      call.get(nulls).put(key, true);
     } else {
-      call.get(stored).put(storedKey, valueType.store(hold(storedKey, value)));
+      call.get(stored).put(key, valueType.store(value));
+      if (mutable) {
+        held.put(new MapKey(key, keyType), value);
+      }
       if (!call.get(nulls).isEmpty()) {
-        call.get(nulls).remove(storedKey);
+        call.get(nulls).remove(key);
       }
     }
     if (lifetime != null) {
-      call.get(written).put(storedKey, lifetime.stamp());
+      call.get(written).put(key, lifetime.stamp());
     }
   }
 
@@ -122,9 +133,18 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
   @Override
   public void remove(@Nullable K key) {
     if (key != null) {
-      Object storedKey = keyType.storeKey(key);
-      held.remove(storedKey);
-      maps().forEach(field -> call.get(field).remove(storedKey));
+      erase(keyType.storeKey(key));
+    }
+  }
+
+  private void erase(Object key) {
+    release(key);
+    maps().forEach(field -> call.get(field).remove(key));
+  }
+
+  private void release(Object key) {
+    if (!held.isEmpty()) {
+      held.remove(new MapKey(key, keyType));
     }
   }
 
@@ -148,12 +168,12 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
 
   @Override
   public Iterable<K> keys() {
-    return () -> new Walk<>((key, _) -> key);
+    return () -> new Walk<>((key, _) -> given(key));
   }
 
   @Override
   public Iterable<V> values() {
-    return () -> new Walk<>((key, value) -> entry(key, value).getValue());
+    return () -> new Walk<>(this::found);
   }
 
   @Override
@@ -161,13 +181,22 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
     return new Walk<>(this::entry);
   }
 
-  private Map.Entry<K, V> entry(K key, @Nullable Object value) {
-    return new AbstractMap.SimpleEntry<>(
-        key, value == null ? get(key) : hold(keyType.storeKey(key), valueType.load(value))) {
+  /** The function may change it. */
+  private K given(Object key) {
+    return keyType.load(keyType.unshared(key));
+  }
+
+  /** {@code value} is null for a key that had none as the walk began. */
+  private @Nullable V found(Object key, @Nullable Object value) {
+    return value == null ? valueAt(key) : loaded(key, value);
+  }
+
+  private Map.Entry<K, V> entry(Object key, @Nullable Object value) {
+    return new AbstractMap.SimpleEntry<>(given(key), found(key, value)) {
       @Override
       public V setValue(V replacement) {
         if (lifetime == null) { // With a lifetime, Flink's entries are copies.
-          put(key, replacement);
+          write(key, replacement);
         }
         return super.setValue(replacement);
       }
@@ -185,7 +214,7 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
 
   @Override
   public void store() {
-    held.forEach((key, value) -> call.get(stored).put(key, valueType.store(value)));
+    held.forEach((key, value) -> call.get(stored).put(key.stored, valueType.store(value)));
   }
 
   @Override
@@ -198,7 +227,7 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
     LongStream.Builder living = LongStream.builder();
     for (Map.Entry<Object, Long> entry : call.get(written)) {
       if (Objects.requireNonNull(lifetime).hasExpired(entry.getValue())) {
-        remove(keyType.load(entry.getKey()));
+        erase(entry.getKey());
       } else {
         living.add(entry.getValue());
       }
@@ -208,30 +237,31 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
 
   /** Goes through the keys whose values were null as it began, and then through the others. */
   private final class Walk<E> implements Iterator<E> {
-    private final BiFunction<K, @Nullable Object, E> view;
-    private final Set<K> nullKeys = new LinkedHashSet<>();
-    private final Iterator<K> first;
+    private final BiFunction<Object, @Nullable Object, E> view;
+    private final Set<MapKey> nullKeys = new LinkedHashSet<>();
+    private final Iterator<MapKey> first;
     private final Iterator<Map.Entry<Object, Object>> rest = call.get(stored).iterator();
-    private @Nullable K nextKey;
+    private @Nullable Object nextKey;
     private @Nullable Object nextValue;
-    private @Nullable K lastKey;
+    private @Nullable Object lastKey;
 
-    Walk(BiFunction<K, @Nullable Object, E> view) {
+    Walk(BiFunction<Object, @Nullable Object, E> view) {
       this.view = view;
-      call.get(nulls).forEach(entry -> nullKeys.add(keyType.load(entry.getKey())));
+      call.get(nulls).forEach(entry -> nullKeys.add(new MapKey(entry.getKey(), keyType)));
       first = nullKeys.iterator();
     }
 
     @Override
     public boolean hasNext() {
       while (nextKey == null && first.hasNext()) {
-        K key = first.next();
-        nextKey = contains(key) ? key : null;
+        Object key = first.next().stored;
+        nextKey = has(key) ? key : null;
       }
       while (nextKey == null && rest.hasNext()) {
         Map.Entry<Object, Object> entry = rest.next();
-        K key = keyType.load(entry.getKey());
-        nextKey = !nullKeys.contains(key) && survivesRead(key) ? key : null;
+        Object key = entry.getKey();
+        boolean met = !nullKeys.isEmpty() && nullKeys.contains(new MapKey(key, keyType));
+        nextKey = !met && survivesRead(key) ? key : null;
         nextValue = entry.getValue();
       }
       return nextKey != null;
@@ -242,7 +272,7 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
       if (!hasNext()) {
         throw new NoSuchElementException();
       }
-      K key = Objects.requireNonNull(nextKey);
+      Object key = Objects.requireNonNull(nextKey);
       lastKey = key;
       nextKey = null;
       return view.apply(key, nextValue);
@@ -253,7 +283,7 @@ final class HostedMap<K, V> implements org.apache.flink.api.common.state.MapStat
       if (lastKey == null) {
         throw new IllegalStateException("remove must follow next");
       }
-      HostedMap.this.remove(lastKey);
+      erase(lastKey);
       lastKey = null;
     }
   }

@@ -51,6 +51,13 @@ record StoredForm<T>(FlinkType<T> type, ClassLoader classes) {
     return ObjectCopies.REHASHES ? copies().of(record) : record;
   }
 
+  /** A stored form that stays as it is, whatever is done to this one. */
+  Object unshared(Object stored) {
+    return type.isText || !isMutable() || ClassLayout.isProtobuf(stored.getClass())
+        ? stored
+        : new ObjectCopies(classes, Sharing.NONE).of(stored);
+  }
+
   ObjectCopies copies() {
     return new ObjectCopies(classes, type.sharing);
   }
