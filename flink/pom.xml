@@ -36,6 +36,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-statebackend-rocksdb</artifactId>
+      <version>${flink.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>dev.reprise</groupId>
       <artifactId>reprise-junit</artifactId>
       <version>${project.version}</version>
@@ -63,11 +69,17 @@
               <classpathDependencyExcludes>
                 <exclude>org.apache.flink:*</exclude>
                 <exclude>com.esotericsoftware:*</exclude>
+                <exclude>com.ververica:*</exclude>
               </classpathDependencyExcludes>
               <additionalClasspathDependencies>
                 <dependency>
                   <groupId>org.apache.flink</groupId>
                   <artifactId>flink-clients</artifactId>
+                  <version>1.20.1</version>
+                </dependency>
+                <dependency>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-statebackend-rocksdb</artifactId>
                   <version>1.20.1</version>
                 </dependency>
                 <dependency>

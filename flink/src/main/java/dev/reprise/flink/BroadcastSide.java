@@ -35,7 +35,7 @@ record BroadcastSide<B>(FlinkStream<B> stream, boolean emits) {
         stream
             .records()
             .keyBy(_ -> KEY)
-            .mapValues(form.stored(), form::store)
+            .mapValues(form.stored(), form::send)
             .process(
                 name + "-changes",
                 SharedMaps.Version.class,

@@ -140,8 +140,16 @@ final class ClassLayout {
   /** Whether it shows another collection, as a key set does, and would come back as a copy. */
   final boolean isView;
 
+  /** Whether it is a list that shows an array. */
+  final boolean showsArray;
+
   /** Whether it can change, and a view could show it or something that it hides. */
   final boolean mayBeViewed;
+
+  /** Whether it has a transient field that nothing here would store. */
+  final boolean losesFields;
+
+  final @Nullable OwnSerializer serializer;
 
   private final @Nullable Supplier<Object> blank;
 
@@ -175,11 +183,21 @@ final class ClassLayout {
             && (kind == Kind.COLLECTION || kind == Kind.MAP)
             && named != type
             && !SELF_CONTAINED.matcher(type.getName()).matches();
+    showsArray = type.getName().equals("java.util.Arrays$ArrayList");
     mayBeViewed =
         hasIdentity
             && (kind == Kind.SERIAL
                 || Stream.of(Collection.class, Map.class, Object[].class)
                     .anyMatch(it -> it.isAssignableFrom(type)));
+    losesFields =
+        (kind == Kind.FIELDS || kind == Kind.SERIAL)
+            && !isProtobuf(type)
+            && !isAvro(type)
+            && instanceFields(type)
+                .filter(ClassLayout::isTransient)
+                .map(Field::getDeclaringClass)
+                .anyMatch(it -> !isJdks(it) && (kind == Kind.FIELDS || !hasOwnSerialForm(it)));
+    serializer = scalar != null || isJdks(type) ? null : OwnSerializer.ofClass(type);
     blank = kind == Kind.FIELDS && !type.isRecord() ? blankMaker(type) : COMMON.get(type);
   }
 

@@ -1,6 +1,5 @@
 package dev.reprise.flink;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,7 +8,7 @@ import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
-import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.java.typeutils.ListTypeInfo;
 import org.apache.flink.api.java.typeutils.MapTypeInfo;
 
@@ -39,7 +38,7 @@ record DeclaredStates(
     boolean isMap = descriptor instanceof MapStateDescriptor;
     List<FlinkType<?>> given = types.get(descriptor.getName());
     if (given == null) {
-      return described(descriptor).stream().<FlinkType<?>>map(FlinkType::of).toList();
+      return described(descriptor);
     }
     if (given.size() != (isMap ? 2 : 1)) {
       throw new IllegalArgumentException(
@@ -50,19 +49,26 @@ record DeclaredStates(
     return given;
   }
 
-  private static List<TypeInformation<?>> described(StateDescriptor<?, ?> descriptor) {
+  /** The types that the descriptor itself gives. */
+  static List<FlinkType<?>> described(StateDescriptor<?, ?> descriptor) {
     // The public way to it initializes the descriptor, which tasks may share, and works only once.
     Object information = UserCode.field(StateDescriptor.class, "typeInfo", descriptor);
     return switch (information) {
-      // It has a serializer, which says nothing of its type.
-      case null ->
-          Collections.nCopies(
-              descriptor instanceof MapStateDescriptor ? 2 : 1, Types.GENERIC(Object.class));
+      case null -> serializersOf(descriptor).<FlinkType<?>>map(FlinkType::writtenBy).toList();
       case MapTypeInfo<?, ?> map when descriptor instanceof MapStateDescriptor ->
-          List.of(map.getKeyTypeInfo(), map.getValueTypeInfo());
+          List.of(FlinkType.of(map.getKeyTypeInfo()), FlinkType.of(map.getValueTypeInfo()));
       case ListTypeInfo<?> list when descriptor instanceof ListStateDescriptor ->
-          List.of(list.getElementTypeInfo());
-      default -> List.of((TypeInformation<?>) information);
+          List.of(FlinkType.of(list.getElementTypeInfo()));
+      default -> List.of(FlinkType.of((TypeInformation<?>) information));
+    };
+  }
+
+  private static Stream<TypeSerializer<?>> serializersOf(StateDescriptor<?, ?> descriptor) {
+    return switch (descriptor) {
+      case MapStateDescriptor<?, ?> map ->
+          Stream.of(map.getKeySerializer(), map.getValueSerializer());
+      case ListStateDescriptor<?> list -> Stream.of(list.getElementSerializer());
+      default -> Stream.of(descriptor.getSerializer());
     };
   }
 }

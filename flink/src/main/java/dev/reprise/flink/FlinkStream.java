@@ -131,7 +131,7 @@ public final class FlinkStream<T> {
   /** As in Flink, a function may change its record though the one before still holds it. */
   private Flow<T> copied() {
     if (type.isText) {
-      return records().map(type.carried(), job.formOf(type).copies()::of);
+      return records().map(type.carried(), job.formOf(type)::copy);
     }
     // Reprise copies a type once it has been keyed, and a keyBy with no operator does nothing else.
     records().keyBy(_ -> "");
@@ -176,7 +176,7 @@ public final class FlinkStream<T> {
     StoredForm<T> form = job.formOf(type);
     var sent =
         (KeylessProcess<Object>)
-            (type.isText ? records().map(form.stored(), form::store) : records());
+            (type.isText ? records().map(form.stored(), form::send) : records());
     return sent.process(
         name,
         Object.class,
@@ -223,7 +223,7 @@ public final class FlinkStream<T> {
     StoredForm<T> form = job.formOf(type);
     KeyedFlow<Object, T> keyed =
         records().keyBy(keys.stored(), record -> keys.storeKey(key.apply(record)));
-    KeyedFlow<Object, ?> sent = type.isText ? keyed.mapValues(form.stored(), form::store) : keyed;
+    KeyedFlow<Object, ?> sent = type.isText ? keyed.mapValues(form.stored(), form::send) : keyed;
     return new FlinkKeyedStream<>(
         new KeyedInput<>(job, sent, keys, form::receive, key, timing, DeclaredStates.NONE), type);
   }

@@ -5,7 +5,10 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.function.Supplier;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.java.typeutils.TypeExtractor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The type of a stream, a key or some state. A class is given as {@code of(Order.class)}, and a
@@ -20,6 +23,9 @@ public class FlinkType<T> {
   final Sharing sharing;
   final boolean isText;
   private final Supplier<TypeInformation<?>> information;
+
+  /** The one that a state's descriptor has in place of a type. */
+  private @Nullable TypeSerializer<?> given;
 
   protected FlinkType() {
     if (!(getClass().getGenericSuperclass() instanceof ParameterizedType own)) {
@@ -58,6 +64,21 @@ public class FlinkType<T> {
   /** Takes what a job gave to {@code returns}, such as {@code Types.TUPLE(STRING, LONG)}. */
   public static <T> FlinkType<T> of(TypeInformation<T> information) {
     return new FlinkType<>(TypeShape.of(information), () -> information);
+  }
+
+  /** A serializer says nothing of its type. */
+  static FlinkType<Object> writtenBy(TypeSerializer<?> serializer) {
+    FlinkType<Object> type = of(Types.GENERIC(Object.class));
+    type.given = serializer;
+    return type;
+  }
+
+  /** The serializer of its whole values, if the job has had a say in that. */
+  final @Nullable OwnSerializer ownSerializer() {
+    if (given != null) {
+      return new OwnSerializer(given::duplicate);
+    }
+    return isText && sharing.hasOwnSerializer() ? OwnSerializer.of(information) : null;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.reprise.flink;
 
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the refusals of what Flink has and this library does not. */
 final class NotHosted {
@@ -17,6 +19,16 @@ final class NotHosted {
 
   static IllegalArgumentException because(String what, String remedy) {
     return new IllegalArgumentException("reprise-flink does not host " + what + ": " + remedy);
+  }
+
+  /** Of a part of a value. {@code field} is the innermost that holds it, if there is one. */
+  static IllegalArgumentException in(@Nullable Field field, String what, String remedy) {
+    return because(
+        field == null
+            ? what + " in a record or in state"
+            : "%s in the field %s of %s"
+                .formatted(what, field.getName(), field.getDeclaringClass().getName()),
+        remedy);
   }
 
   /**

@@ -67,7 +67,7 @@ record ObjectCopies(ClassLoader classes, Sharing sharing) {
         Array.set(copy, i, element);
       }
       return copy;
-    } else if (!layout.hasBlank()) {
+    } else if (!layout.hasBlank() || layout.serializer != null) {
       return HARD;
     }
     Object copy = layout.blank();

@@ -97,6 +97,13 @@ final class ObjectTextReader {
       fillFrom(waiting);
       return form.toObject(classes);
     }
+    if (name.startsWith(ObjectTextWriter.BY_CLASS)) {
+      OwnSerializer own = ClassLayout.of(classNamed(name.substring(1))).serializer;
+      if (own == null) {
+        throw new InvalidClassException(name.substring(1), "it no longer has its serializer");
+      }
+      return own.read(scalar());
+    }
     ClassLayout layout = ClassLayout.of(classNamed(name));
     return switch (layout.kind) {
       case SCALAR -> Objects.requireNonNull(layout.scalar).parse().apply(scalar());

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * null  true  7  7L  7S  7B  0.5D  0.5F  'it\'s'
  * java.math.BigDecimal('1.50')           a scalar
+ * #com.example.Sketch('BASE64')          what its {@link OwnSerializer} wrote
  * java.io.Serializable('BASE64')[PARTS]  a {@link SerialForm}
  * com.example.Order{id:7L,note:null}     an object's fields
  * java.util.ArrayList[1,2]  int*(2)[1,2] a collection, or an array with its length
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ObjectTextWriter {
   static final int DEEPEST = 250;
+
+  /** Precedes the name of a class whose own serializer wrote the object. */
+  static final String BY_CLASS = "#";
 
   private final StringBuilder out = new StringBuilder();
   private final boolean asKey;
@@ -64,12 +68,46 @@ final class ObjectTextWriter {
 
   private @Nullable View view;
 
+  /** Whether there is a view that Flink's own serializers would copy. */
+  private boolean copiesView;
+
+  private boolean usesSerializers = true;
+  private boolean losesFields;
+
   private ObjectTextWriter(boolean asKey) {
     this.asKey = asKey;
   }
 
   static String textOf(@Nullable Object value, Sharing sharing) {
     return new ObjectTextWriter(false).text(value, sharing);
+  }
+
+  /** The text of a value in state, where a view would stop following what it shows. */
+  static String stateOf(@Nullable Object value, Sharing sharing) {
+    var writer = new ObjectTextWriter(false);
+    String text = writer.text(value, sharing);
+    if (writer.copiesView && writer.hasMoreHolders) {
+      StaleViews.refuseIn(Objects.requireNonNull(value));
+    }
+    return text;
+  }
+
+  /** Whether a text of its fields, and of theirs, has all that the value holds. */
+  static boolean hasAllOf(Object value) {
+    var writer = new ObjectTextWriter(false);
+    writer.usesSerializers = false;
+    try {
+      writer.text(value, Sharing.KRYO);
+      return !writer.losesFields;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  static String keyByFields(Object key) {
+    var writer = new ObjectTextWriter(true);
+    writer.usesSerializers = false;
+    return writer.text(key, Sharing.NONE);
   }
 
   /** Gives equal collections one text, whatever their class and order. */
@@ -81,10 +119,7 @@ final class ObjectTextWriter {
     write(value, sharing);
     if (view != null && hasMoreHolders) {
       // Nothing tells which collection a view shows, so it is safe only as the value's only one.
-      field = view.field;
-      throw refusal(
-          "a view of a collection, a %s,".formatted(view.layout.type.getName()),
-          "store a copy, or make the view where you use it");
+      throw StaleViews.refusal(view.layout.type, view.field);
     }
     return out.toString();
   }
@@ -163,9 +198,19 @@ final class ObjectTextWriter {
     if (layout.isView && objects != null && view == null) {
       view = new View(layout, field);
     }
+    copiesView |= layout.isView || layout.showsArray;
   }
 
   private void writeObject(Object value, ClassLayout layout, Sharing sharing) {
+    String bytes =
+        layout.serializer == null || !usesSerializers
+            ? null
+            : layout.serializer.writeIfNeeded(value, asKey);
+    if (bytes != null) {
+      writeScalar(BY_CLASS + layout.type.getName(), bytes);
+      return;
+    }
+    losesFields |= layout.losesFields;
     if (layout.mayBeViewed) {
       noteHolder(value, layout);
     }
@@ -242,7 +287,9 @@ final class ObjectTextWriter {
 
   private boolean belongsInText(Object part) {
     ClassLayout layout = ClassLayout.of(part.getClass());
+    losesFields |= layout.losesFields;
     return !(part instanceof Serializable)
+        || layout.serializer != null
         || layout.isRemadeAsItself()
         || (objects != null
             && layout.hasIdentity
@@ -305,6 +352,7 @@ final class ObjectTextWriter {
     for (Object element : elements) {
       var writer = new ObjectTextWriter(false);
       Set<Object> shared = SharedObjects.identitySet();
+      writer.usesSerializers = usesSerializers;
       writer.objects = objects;
       writer.sketched = shared;
       writer.depth = depth;
@@ -327,12 +375,7 @@ final class ObjectTextWriter {
   }
 
   private IllegalArgumentException refusal(String what, String remedy) {
-    return NotHosted.because(
-        field == null
-            ? what + " in a record or in state"
-            : "%s in the field %s of %s"
-                .formatted(what, field.getName(), field.getDeclaringClass().getName()),
-        remedy);
+    return NotHosted.in(field, what, remedy);
   }
 
   private void close(char bracket) {

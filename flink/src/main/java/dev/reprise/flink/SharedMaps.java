@@ -3,6 +3,7 @@ package dev.reprise.flink;
 import java.util.AbstractMap;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -22,13 +23,16 @@ final class SharedMaps {
     static final Version EMPTY = new Version(Map.of());
   }
 
-  private final ClassLoader classes;
+  private record Forms<K, V>(StoredForm<K> keys, StoredForm<V> values) {}
+
+  private final FlinkJob job;
+  private final Map<String, Forms<?, ?>> forms = new HashMap<>();
   private final Map<String, View<?, ?>> changing = new TreeMap<>();
   private Version before = Version.EMPTY;
   private Supplier<Version> table = () -> Version.EMPTY;
 
   SharedMaps(FlinkJob job) {
-    classes = job.classes;
+    this.job = job;
   }
 
   void readFrom(Supplier<Version> latest) {
@@ -36,7 +40,19 @@ final class SharedMaps {
   }
 
   <K, V> ReadOnlyBroadcastState<K, V> read(MapStateDescriptor<K, V> descriptor) {
-    return new View<>(table.get().states.getOrDefault(descriptor.getName(), Map.of()));
+    return new View<>(
+        formsOf(descriptor), table.get().states.getOrDefault(descriptor.getName(), Map.of()));
+  }
+
+  @SuppressWarnings("unchecked")
+  private <K, V> Forms<K, V> formsOf(MapStateDescriptor<K, V> descriptor) {
+    return (Forms<K, V>)
+        forms.computeIfAbsent(
+            descriptor.getName(),
+            _ -> {
+              List<FlinkType<?>> types = DeclaredStates.described(descriptor);
+              return new Forms<>(job.formOf(types.getFirst()), job.formOf(types.getLast()));
+            });
   }
 
   void beginChange(Version current) {
@@ -49,50 +65,53 @@ final class SharedMaps {
     return (BroadcastState<K, V>)
         changing.computeIfAbsent(
             descriptor.getName(),
-            name -> new View<>(new TreeMap<>(before.states.getOrDefault(name, Map.of()))));
+            name ->
+                new View<>(
+                    formsOf(descriptor),
+                    new TreeMap<>(before.states.getOrDefault(name, Map.of()))));
   }
 
   Version endChange() {
     Map<String, Map<String, String>> states = new TreeMap<>(before.states);
-    changing.forEach((name, view) -> {
-      view.held.forEach(
-          (key, value) -> view.texts.put(key, ObjectTextWriter.textOf(value, Sharing.KRYO)));
-      states.put(name, view.texts);
-    });
+    changing.forEach((name, view) -> states.put(name, view.stored()));
     return new Version(states);
   }
 
-  private final class View<K, V> implements BroadcastState<K, V> {
+  private static final class View<K, V> implements BroadcastState<K, V> {
+    private final Forms<K, V> forms;
     private final Map<String, String> texts;
 
     /** The values that the function has seen, and so may change in place. */
     private final Map<String, @Nullable V> held = new HashMap<>();
 
-    View(Map<String, String> texts) {
+    View(Forms<K, V> forms, Map<String, String> texts) {
+      this.forms = forms;
       this.texts = texts;
+    }
+
+    Map<String, String> stored() {
+      held.forEach((key, value) -> texts.put(key, forms.values.textOf(value, Sharing.KRYO)));
+      return texts;
     }
 
     @Override
     public @Nullable V get(@Nullable K key) {
-      return valueAt(ObjectTextWriter.keyOf(key));
+      return valueAt(forms.keys.keyOf(key));
     }
 
-    @SuppressWarnings("unchecked")
     private @Nullable V valueAt(String key) {
       String text = texts.get(key);
-      return text == null
-          ? null
-          : held.computeIfAbsent(key, _ -> (V) ObjectTextReader.read(text, classes));
+      return text == null ? null : held.computeIfAbsent(key, _ -> forms.values.read(text));
     }
 
     @Override
     public boolean contains(@Nullable K key) {
-      return texts.containsKey(ObjectTextWriter.keyOf(key));
+      return texts.containsKey(forms.keys.keyOf(key));
     }
 
     @Override
     public void put(K key, V value) {
-      String text = ObjectTextWriter.keyOf(key);
+      String text = forms.keys.keyOf(key);
       texts.put(text, "null");
       held.put(text, value);
     }
@@ -104,7 +123,7 @@ final class SharedMaps {
 
     @Override
     public void remove(K key) {
-      String text = ObjectTextWriter.keyOf(key);
+      String text = forms.keys.keyOf(key);
       texts.remove(text);
       held.remove(text);
     }
@@ -140,12 +159,12 @@ final class SharedMaps {
       };
     }
 
-    @SuppressWarnings("unchecked")
     private Map.Entry<K, V> entryAt(String key) {
-      return new AbstractMap.SimpleEntry<>((K) ObjectTextReader.read(key, classes), valueAt(key)) {
+      return new AbstractMap.SimpleEntry<>(forms.keys.read(key), valueAt(key)) {
         @Override
         public V setValue(V replacement) {
-          put(getKey(), replacement);
+          texts.put(key, "null");
+          held.put(key, replacement);
           return super.setValue(replacement);
         }
       };

@@ -35,6 +35,9 @@ final class Sharing {
         }
       };
 
+  /** A part that the job's own serializer writes. */
+  private static final Sharing OWN = new Sharing(null, Map.of());
+
   private final @Nullable Class<?> composite;
   private final Map<String, Sharing> parts;
 
@@ -64,6 +67,9 @@ final class Sharing {
   private static Sharing of(TypeInformation<?> information) {
     if (ClassLayout.isAvro(information.getTypeClass())) {
       return NONE;
+    }
+    if (!information.getClass().getName().startsWith("org.apache.flink.")) {
+      return OWN;
     }
     return switch (information) {
       case GenericTypeInfo<?> _ -> KRYO;
@@ -107,6 +113,11 @@ final class Sharing {
         Map.of(
             "fieldByPosition", new Sharing(null, positions),
             "fieldByName", new Sharing(null, Map.of())));
+  }
+
+  /** Whether the description of the type gives some part of it a serializer of the job's own. */
+  boolean hasOwnSerializer() {
+    return this == OWN || parts.values().stream().anyMatch(Sharing::hasOwnSerializer);
   }
 
   /** Flink looks afresh at a subclass of the POJO that was declared. */

@@ -3,6 +3,7 @@ package dev.reprise.flink;
 import dev.reprise.api.internal.GeneratedTypes;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -163,6 +164,13 @@ record TypeShape(Class<?> raw, List<TypeShape> arguments) implements GeneratedTy
                     && names.add(field.getName())
                     && of(field.getGenericType(), variables).isPlain(outer))
         && of(raw.getGenericSuperclass(), variables).hasPlainFields(outer, names);
+  }
+
+  /** The type of one of its fields, which it may have inherited. */
+  TypeShape typeOf(Field field) {
+    return field.getDeclaringClass() == raw
+        ? of(field.getGenericType(), variables())
+        : of(raw.getGenericSuperclass(), variables()).typeOf(field);
   }
 
   private Map<Type, TypeShape> variables() {

@@ -61,11 +61,11 @@ import org.junit.jupiter.api.Test;
 class HostingTest {
   private static final FlinkType<String> TEXT = FlinkType.of(String.class);
 
-  private static TestPipeline hosting(Function<FlinkStream<String>, FlinkStream<String>> wiring) {
+  static TestPipeline hosting(Function<FlinkStream<String>, FlinkStream<String>> wiring) {
     return TestPipeline.of(wired(wiring)).partitions("in", 1);
   }
 
-  private static Supplier<PipelineDefinition> wired(
+  static Supplier<PipelineDefinition> wired(
       Function<FlinkStream<String>, FlinkStream<String>> wiring) {
     return () ->
         pipeline ->
@@ -74,7 +74,7 @@ class HostingTest {
                 .writeTo("out", Format.text());
   }
 
-  private static FlinkKeyedStream<String, String> keyed(FlinkStream<String> in) {
+  static FlinkKeyedStream<String, String> keyed(FlinkStream<String> in) {
     return in.keyBy(TEXT, _ -> "key");
   }
 

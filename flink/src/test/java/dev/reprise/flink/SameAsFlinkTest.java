@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ import org.apache.flink.api.common.eventtime.WatermarkOutput;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.tuple.Tuple2;
+import org.apache.flink.configuration.Configuration;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
@@ -286,6 +288,29 @@ class SameAsFlinkTest {
         });
   }
 
+  @TestFactory
+  Stream<DynamicTest> eachRandomProgramGivesWhatItDoesOnRocksDb() throws Exception {
+    int programs = 42 * Integer.getInteger("flink.seeds", 1);
+    List<String> seeds = new Random(programs).longs(40).mapToObj(String::valueOf).toList();
+    var settings = Configuration.fromMap(Map.of("state.backend.type", "rocksdb"));
+    DataStream<String> in =
+        StreamExecutionEnvironment.createLocalEnvironment(1, settings).fromData(seeds);
+    Map<Integer, List<String>> expected =
+        results(programs, i -> in.keyBy(_ -> "", Types.STRING).map(new RandomProgram(i)));
+    return IntStream.range(0, programs)
+        .mapToObj(i ->
+            DynamicTest.dynamicTest(
+                "program " + i,
+                () -> {
+                  try (var test =
+                      HostingTest.hosting(
+                          it -> it.keyBy(TEXT, _ -> "").map("op", TEXT, new RandomProgram(i)))) {
+                    seeds.forEach(seed -> test.send("in", seed));
+                    assertThat(test.finish().lines("out")).isEqualTo(expected.get(i));
+                  }
+                }));
+  }
+
   private static List<Sale> sales(Random random) {
     return IntStream.range(0, 400)
         .mapToObj(i ->
@@ -330,9 +355,15 @@ class SameAsFlinkTest {
                 WatermarkStrategy.<Sale>forGenerator(_ -> new AfterEachRecord())
                     .withTimestampAssigner((sale, _) -> sale.time))
             .filter(sale -> sale.amount >= 0);
+    return results(CASES.size(), i -> CASES.get(i).onFlink.apply(in));
+  }
+
+  /** Runs so many streams as one job. */
+  private static Map<Integer, List<String>> results(int count, IntFunction<DataStream<?>> streams)
+      throws Exception {
     DataStream<Tuple2<Integer, String>> all =
-        IntStream.range(0, CASES.size())
-            .mapToObj(i -> numbered(i, CASES.get(i).onFlink.apply(in)))
+        IntStream.range(0, count)
+            .mapToObj(i -> numbered(i, streams.apply(i)))
             .reduce(DataStream::union)
             .orElseThrow();
     return all.executeAndCollect(Integer.MAX_VALUE >> 10).stream()
