@@ -20,10 +20,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Puts a {@link StateMeaningCheck} of new code to a pipeline's own captures. It only reads. */
 public final class CapturedMeanings {
+  private static final Logger LOG = LoggerFactory.getLogger(CapturedMeanings.class);
+
   private record Side(Path jar, Map<String, String> parameters, Plan plan) {}
 
   private CapturedMeanings() {}
@@ -187,8 +192,8 @@ public final class CapturedMeanings {
             .map(Plan.Operator::name)
             .filter(it -> !kept.contains(it))
             .toList();
-    String unfit =
-        NamedClasses.refusal(
+    Map<String, List<String>> unfit =
+        NamedClasses.reasons(
             store,
             start.version().plan(),
             start.snapshots(),
@@ -196,27 +201,35 @@ public final class CapturedMeanings {
             carried,
             was.jar,
             is.jar);
-    if (unfit != null) {
-      return unfit;
-    }
     try (var before = PipelineCode.load(was.jar);
         var after = PipelineCode.load(is.jar);
         var confinedBefore = PipelineCode.confinedToReading(was.jar);
         var confinedAfter = PipelineCode.confinedToReading(is.jar)) {
       var check =
           new StateMeaningCheck(
-              new StateMeaningCheck.Code(before, confinedBefore, was.parameters, was.plan),
-              new StateMeaningCheck.Code(after, confinedAfter, is.parameters, is.plan),
-              start.snapshots(),
-              new CapturedSamples(store, history),
-              kept);
+                  new StateMeaningCheck.Code(before, confinedBefore, was.parameters, was.plan),
+                  new StateMeaningCheck.Code(after, confinedAfter, is.parameters, is.plan),
+                  start.snapshots(),
+                  new CapturedSamples(store, history),
+                  kept)
+              .besides(unfit);
       if (mendsTotals) {
         check.mendingTotals();
       }
-      return JarClasses.areSame(was.jar, is.jar)
-              && UpgradeCheck.meanTheSame(was.parameters, is.parameters)
-          ? check.refusal()
-          : check.refusalUnlessTried();
+      String refusal =
+          JarClasses.areSame(was.jar, is.jar)
+                  && UpgradeCheck.meanTheSame(was.parameters, is.parameters)
+              ? check.refusal()
+              : check.refusalUnlessTried();
+      if (refusal == null && !mendsTotals && !check.recordsTried().isEmpty()) {
+        LOG.warn(
+            "Both versions gave the same keys and totals for {}. A change that none of those shows"
+                + " is not noticed",
+            check.recordsTried().entrySet().stream()
+                .map(it -> "%,d captured records of %s".formatted(it.getValue(), it.getKey()))
+                .collect(Collectors.joining(", ")));
+      }
+      return refusal;
     }
   }
 

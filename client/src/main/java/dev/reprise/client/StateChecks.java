@@ -5,11 +5,17 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Refuses a new version that would misread the state from which it starts. */
 final class StateChecks {
+  private static final Logger LOG = LoggerFactory.getLogger(StateChecks.class);
+
   private final UpgradePlan upgrade;
   private final Submission submission;
   private final Plan plan;
@@ -87,6 +93,25 @@ final class StateChecks {
           submission.parameters(),
           plan,
           upgrade.change.kept());
+    }
+  }
+
+  /** Names each new operator that will lack the records which its inputs have already given. */
+  void noteLateStarts() {
+    StartingPoint from = upgrade.repaired != null ? upgrade.repaired : upgrade.start;
+    Set<String> begun = new HashSet<>();
+    from.snapshots().forEach(it -> begun.add(it.operator()));
+    for (Plan.Operator operator : plan.operators()) {
+      String name = operator.name();
+      if (plan.feeding(name).stream().map(Plan.Operator::name).anyMatch(begun::contains)
+          && begun.add(name)
+          && upgrade.dataflow.hasOwnKeys(name)
+          && plan.spreadBy(operator) == null) {
+        LOG.warn(
+            "{} is new, and starts empty. So its first windows, totals or matches are partial: they"
+                + " have only the records from this upgrade on",
+            name);
+      }
     }
   }
 

@@ -95,12 +95,13 @@ class TotalUpgradeTest {
   record Net(long net) {}
 
   @Test
-  void itemsWithOtherFieldsAreNotTheSameItems() {
-    assertThatCode(() ->
+  void otherTotalsOfItemsThatDoNotConvertLeaveTheAggregateUntried() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() ->
             upgrade(
                 adding(it -> new Gross(it.grams), Aggregate.sum(Gross::gross)),
                 adding(it -> new Net(it.grams - 20), Aggregate.sum(Net::net))))
-        .doesNotThrowAnyException();
+        .withMessageContainingAll("could not be tried", "total weight", "--keep-state weigh");
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -134,8 +135,14 @@ class UpgradeTest {
   void everyKindOfStateMayGainAndLoseFields(int before) {
     try (var upgraded = TestPipeline.of(everything(OLD));
         var unchanged = TestPipeline.of(everything(OLD))) {
-      upgraded.send("in", 0, events(0, before)).upgrade(everything(NEW));
-      upgraded.send("in", 0, events(before, 900)).upgrade(everything(OLD));
+      String[] all = {"table", "fields", "windows10", "windows5000", "sessions", "join"};
+      upgraded.send("in", 0, events(0, before));
+      assertThatThrownBy(() -> upgraded.upgrade(everything(NEW)))
+          .hasMessageContaining("Old.gone is gone")
+          .hasMessageContainingAll(
+              Stream.of(all).map("--keep-state "::concat).toArray(String[]::new));
+      upgraded.keepState(all).upgrade(everything(NEW));
+      upgraded.send("in", 0, events(before, 900)).keepState(all).upgrade(everything(OLD));
       upgraded.send("in", 0, events(900, 1000)).finish();
       unchanged.send("in", 0, events(0, 1000)).finish();
 
@@ -171,7 +178,9 @@ class UpgradeTest {
             flow -> flow.keeping(StateField.list("list", Long.class)).expireAfter(ofMillis(900)));
     try (var test = TestPipeline.of(plain)) {
       test.send("in", new Event("a", 0, 1), new Event("b", 0, 10)).upgrade(richer);
-      test.send("in", new Event("a", 0, 2)).upgrade(plain).send("in", new Event("a", 0, 4));
+      test.send("in", new Event("a", 0, 2));
+      assertThatThrownBy(() -> test.upgrade(plain)).hasMessageContaining("its field list is gone");
+      test.keepState("sum").upgrade(plain).send("in", new Event("a", 0, 4));
 
       assertThat(test.advanceWatermark("in", 100).output("out", Long.class))
           .containsExactlyInAnyOrder(7L, 10L);
@@ -320,7 +329,24 @@ class UpgradeTest {
   @Test
   void aWideningThatRoundsIsRefusedUnlessTheStateIsKept() {
     refusesOnceItHasState(
-        storing(Whole.class, new Whole(1)), storing(Rough.class, new Rough(1)), "Rough.n", "round");
+        storing(Whole.class, new Whole(1)), storing(Rough.class, new Rough(1)), "Whole.n", "round");
+  }
+
+  @Test
+  void oneRefusalHasEveryReason() {
+    refusesOnceItHasState(
+        summing("op", it -> it.keeping(StateField.list("seen", Long.class))),
+        () ->
+            pipeline ->
+                pipeline
+                    .read("in", Event.class)
+                    .eventTime(Event::ts, ofMillis(999_999))
+                    .keyBy(it -> it.key().toLowerCase(Locale.ROOT))
+                    .process("op", Whole.class, Long.class, (_, _, _) -> {}),
+        "its field seen is gone",
+        "timer function",
+        "Old.gone is gone",
+        "now has \"b\"");
   }
 
   @Test
@@ -331,7 +357,7 @@ class UpgradeTest {
   @Test
   void theTimerFunctionStaysWhileTimersMayBeSet() {
     refusesOnceItHasState(
-        summing("op", it -> it), storing(Old.class, new Old(1, "")), "no timer function");
+        summing("op", it -> it), storing(Old.class, new Old(1, "")), "timer function");
   }
 
   /** The key is made behind another operator, and is no part of the value. */

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -76,18 +77,22 @@ class NamedStateTest {
       List<String> all = List.of("in", "op");
       for (String name : STORED) {
         Path is = jarWithout(name);
-        assertThat(NamedClasses.refusal(run.store, plan, run.snapshots, List::of, all, was, is))
-            .contains("op can't carry on", "the new code lacks " + name);
+        assertThat(NamedClasses.reasons(run.store, plan, run.snapshots, List::of, all, was, is))
+            .isEqualTo(lacking(name));
         assertThat(
-                NamedClasses.refusal(
+                NamedClasses.reasons(
                     run.store, plan, run.snapshots, List::of, List.of("in"), was, is))
-            .isNull();
+            .isEmpty();
       }
       assertThat(
-              NamedClasses.refusal(
+              NamedClasses.reasons(
                   run.store, plan, run.snapshots, List::of, all, was, jarWithout("shop.Unused")))
-          .isNull();
+          .isEmpty();
     }
+  }
+
+  private static Map<String, List<String>> lacking(String name) {
+    return Map.of("op", List.of("its state names its classes, and the new code lacks " + name));
   }
 
   private static Plan asHosted(Plan plan) throws IOException {
@@ -125,15 +130,15 @@ class NamedStateTest {
       List<String> all = List.of("op");
       Path was = jarWithout("");
       Path is = jarWithout("shop.Value");
-      assertThat(NamedClasses.refusal(run.store, plan, gone, () -> run.snapshots, all, was, is))
-          .contains("the new code lacks shop.Value");
+      assertThat(NamedClasses.reasons(run.store, plan, gone, () -> run.snapshots, all, was, is))
+          .isEqualTo(lacking("shop.Value"));
       assertThatThrownBy(
-              () -> NamedClasses.refusal(run.store, plan, gone, () -> gone, all, was, is))
+              () -> NamedClasses.reasons(run.store, plan, gone, () -> gone, all, was, is))
           .isInstanceOf(NoSuchFileException.class);
       // Nothing is read if no class has changed, or if the state has no such texts.
-      assertThat(NamedClasses.refusal(run.store, plan, gone, () -> gone, all, was, was)).isNull();
-      assertThat(NamedClasses.refusal(run.store, run.plan, gone, () -> gone, all, was, is))
-          .isNull();
+      assertThat(NamedClasses.reasons(run.store, plan, gone, () -> gone, all, was, was)).isEmpty();
+      assertThat(NamedClasses.reasons(run.store, run.plan, gone, () -> gone, all, was, is))
+          .isEmpty();
     }
   }
 }

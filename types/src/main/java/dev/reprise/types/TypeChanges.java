@@ -89,7 +89,7 @@ public final class TypeChanges {
 
   private void changed(String where, TypeNode was, TypeNode is) {
     changes.add(
-        "%s was %s, and is now %s, so stored values may change"
+        "%s was %s, and is now %s, so stored values may be rounded or misread"
             .formatted(where, shown(was), shown(is)));
   }
 
@@ -145,14 +145,15 @@ public final class TypeChanges {
       }
       return;
     }
-    String owner = is.type().getSimpleName() + ".";
+    String owner = was.type().getSimpleName() + ".";
     List<NamedType.Member> gained = new ArrayList<>(is.members);
     for (int i = 0; i < was.members.size(); i++) {
       NamedType.Member old = was.members.get(i);
       int place = placeOf(old, is.members, it -> it);
       if (place < 0) {
         changes.add(
-            "%s is gone, so its stored values would be erased".formatted(owner + old.name()));
+            "the field %s is gone, so its stored values would be erased"
+                .formatted(owner + old.name()));
       } else if (i < was.fields.size() && place < is.fields.size()) {
         gained.remove(is.members.get(place));
         compare(was.fields.get(i), is.fields.get(place), owner + old.name(), inKey);

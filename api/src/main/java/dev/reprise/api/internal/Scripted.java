@@ -14,6 +14,9 @@ public interface Scripted {
   /** The name of a field that has a hash of a row's values, and so is as sensitive as they are. */
   String FINGERPRINT_FIELD = OPTIONAL_FIELD + "row";
 
+  /** Before a join's name, it names the {@link Basis} of all the steps that its rows passed. */
+  String ROWS_OF = "rows of ";
+
   /** The name of the clock timers that only erase state whose lifetime has passed. */
   String EXPIRY_TIMERS = "expiry";
 

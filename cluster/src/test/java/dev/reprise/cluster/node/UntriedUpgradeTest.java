@@ -53,7 +53,8 @@ class UntriedUpgradeTest {
     Path rewritten = cluster.jar(Measuring.Rewritten.class);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> upgrade(rewritten))
-        .withMessageContaining("one (no listed capture has a record of words)")
+        .withMessageContaining(
+            "one (no listed capture has a record of words; no listed capture has a record of one)")
         .withMessageEndingWith("add --keep-state one --keep-state two");
     var elsewhere = Upgrade.of(rewritten, Map.of(), Map.of("counts", dir + "/copy"));
     assertThatIllegalArgumentException()
@@ -149,7 +150,11 @@ class UntriedUpgradeTest {
   @Test
   void oneOperatorsIoDoesNotCountAgainstAnother() throws Exception {
     run(cluster.jar(Measuring.Auditing.class), Job.EVERY_OPERATOR);
-    upgrade(cluster.jar(Measuring.AuditingRewritten.class));
+    Path rewritten = cluster.jar(Measuring.AuditingRewritten.class);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(rewritten))
+        .withMessageEndingWith("add --keep-state audited");
+    upgrade(rewritten, "audited");
   }
 
   @Test

@@ -112,15 +112,6 @@ public final class Codecs {
     Resolver.refuseRenames(Shape.of(was), Shape.of(now), now.getName());
   }
 
-  /**
-   * Refuses what {@link #upgrade} would convert, but not exactly.
-   *
-   * @throws IllegalArgumentException naming the field
-   */
-  public static void refuseRounding(Schema was, Schema now) {
-    Resolver.refuseRounding(Shape.of(was), Shape.of(now), now.getName());
-  }
-
   /** Most keys are strings. */
   private record Strings(Schema schema) implements Codec<String> {
     @Override

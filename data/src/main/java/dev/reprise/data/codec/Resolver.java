@@ -9,8 +9,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 
 /**
  * Rewrites bytes from one version of a type to another, by Avro's rules of resolution. Unlike Avro
@@ -34,21 +32,13 @@ final class Resolver {
 
   private final Map<List<Shape>, AvroCopier> records = new HashMap<>();
 
-  /** Whether this looks only at the keys of a map or a set, where a removed field is a loss too. */
-  private boolean inKeys;
-
   /** Whether a field that is gone may pass for one of a like type, and not only of the same. */
   private final boolean wary;
 
-  /** Told where two values that differ may become one, and how. */
-  private final BiConsumer<String, String> lossy;
+  /** Whether two values that differ have been seen to become one. */
+  private boolean lossy;
 
   private Resolver(boolean wary) {
-    this(wary, (_, _) -> {});
-  }
-
-  private Resolver(boolean wary, BiConsumer<String, String> lossy) {
-    this.lossy = lossy;
     this.wary = wary;
   }
 
@@ -60,21 +50,11 @@ final class Resolver {
     new Resolver(true).step(was, now, where);
   }
 
-  static void refuseRounding(Shape was, Shape now, String where) {
-    BiConsumer<String, String> refuse =
-        (at, how) -> {
-          throw refusal(at, how);
-        };
-    new Resolver(false, refuse).step(was, now, where);
-  }
-
   /** Whether two values of one type may be the same value of the other. */
   private static boolean merges(Shape was, Shape now) {
-    var found = new AtomicBoolean();
-    var resolver = new Resolver(false, (_, _) -> found.set(true));
-    resolver.inKeys = true;
+    var resolver = new Resolver(false);
     resolver.step(was, now, "");
-    return found.get();
+    return resolver.lossy;
   }
 
   private AvroCopier step(Shape was, Shape now, String where) {
@@ -102,10 +82,9 @@ final class Resolver {
     if (rank < 0 || rank > WIDENING.indexOf(now.kind())) {
       throw refusal(where, "it was " + was + ", and is now " + now);
     }
-    if ((was.kind() == Kind.INT && now.kind() == Kind.FLOAT)
-        || (was.kind() == Kind.LONG && now.kind() != Kind.LONG)) {
-      lossy.accept(where, "it was " + was + ", and as " + now + " large values would be rounded");
-    }
+    lossy |=
+        (was.kind() == Kind.INT && now.kind() == Kind.FLOAT)
+            || (was.kind() == Kind.LONG && now.kind() != Kind.LONG);
     return (in, out, _) -> {
       var number = (Number) Scalars.read(was.kind(), in);
       switch (now.kind()) {
@@ -167,11 +146,8 @@ final class Resolver {
 
   private AvroCopier collection(Shape was, Shape now, String where) {
     AvroCopier key = step(was.key(), now.key(), where);
-    if (!inKeys && now.kind() != Kind.LIST && merges(was.key(), now.key())) {
-      if (wary && now.kind() == Kind.MAP) {
-        throw refusal(where, "two of its keys may become equal");
-      }
-      lossy.accept(where, "two of its elements may become equal, and one would be lost");
+    if (wary && now.kind() == Kind.MAP && merges(was.key(), now.key())) {
+      throw refusal(where, "two of its keys may become equal");
     }
     AvroCopier value =
         now.kind() == Kind.MAP ? step(was.element(), now.element(), where) : AvroCopier.NOTHING;
@@ -211,9 +187,7 @@ final class Resolver {
       String where = now + "." + (index < 0 ? old : now.member(index)).name();
       if (index < 0) {
         lost.add(old);
-        if (inKeys) {
-          lossy.accept(where, "it is gone");
-        }
+        lossy = true;
       } else if (sources[index] >= 0) {
         throw refusal(where, "it has the name of one stored field and the JSON name of another");
       } else {

@@ -169,7 +169,7 @@ public sealed interface Logic {
         settings.setting("field " + field.name(), "kind", kind);
       }
       if (hasTimerFunction()) {
-        settings.setting("timer function, without which a timer that is set fails,", "use", true);
+        settings.setting("timer function, which any timer that is still set needs,", "use", true);
       }
       if (outOfOrder != null) {
         settings.setting("inTimeOrder, for which records may be waiting,", "use", true);

@@ -194,12 +194,4 @@ public final class Stage {
         Rule.CURRENT,
         keyed == null ? null : TypeChecks.unsignedIn(keyed));
   }
-
-  /**
-   * The types of all that a snapshot may hold, records that wait included, each under a name that
-   * an upgrade does not change.
-   */
-  public Map<String, Class<?>> storedTypes() {
-    return logic instanceof Logic.Keyed keyed ? TypeChecks.storedIn(keyed) : Map.of();
-  }
 }

@@ -23,7 +23,7 @@ public final class StateDescription implements StateSettings {
   private static final String WHOLE = "";
 
   /** The packages whose functions have settings that only they know. */
-  private static final List<String> LIBRARIES = List.of();
+  private static final List<String> LIBRARIES = List.of("dev.reprise.sql.runtime.");
 
   private final Logic logic;
   private final Map<String, Map<String, String>> parts = new TreeMap<>();
@@ -78,6 +78,11 @@ public final class StateDescription implements StateSettings {
     }
   }
 
+  /** False if a library added the operator, and did not describe it. */
+  public boolean isKnownInFull() {
+    return knownInFull;
+  }
+
   /** By name, the folds that only records can compare. */
   public Map<String, Aggregate<?, ?>> totals() {
     return Collections.unmodifiableMap(totals);
@@ -93,12 +98,19 @@ public final class StateDescription implements StateSettings {
    * There is none only if both say the same, or differ by a change that is known to be safe.
    */
   public List<String> changesIn(StateDescription later) {
-    if (!knownInFull || !later.knownInFull) {
-      return List.of(
-          "the %s code has a library from before release 0.8.0, which does not say what its state means"
+    List<String> changes = new ArrayList<>();
+    if (knownInFull && later.knownInFull) {
+      addChangesOfSettings(later, changes);
+    } else {
+      changes.add(
+          "the library in its %s code does not say what its state means, as none did before release 0.8.0"
               .formatted(knownInFull ? "new" : "old"));
     }
-    List<String> changes = new ArrayList<>();
+    changes.addAll(changesOfTypes(storedTypes(), later.storedTypes()));
+    return changes.stream().distinct().toList();
+  }
+
+  private void addChangesOfSettings(StateDescription later, List<String> changes) {
     parts.forEach((part, was) -> {
       Map<String, String> is = later.parts.get(part);
       if (is == null) {
@@ -118,8 +130,6 @@ public final class StateDescription implements StateSettings {
     });
     unpaired(totals, later.totals, changes);
     unpaired(placings, later.placings, changes);
-    changes.addAll(changesOfTypes(storedTypes(), later.storedTypes()));
-    return changes.stream().distinct().toList();
   }
 
   private static void unpaired(Map<String, ?> was, Map<String, ?> is, List<String> changes) {

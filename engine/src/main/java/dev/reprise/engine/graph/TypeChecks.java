@@ -73,7 +73,10 @@ final class TypeChecks {
     return places.isEmpty() ? null : places;
   }
 
-  /** See {@link Stage#storedTypes}. */
+  /**
+   * The types of all that a snapshot may hold, records that wait included, each under a name that
+   * an upgrade does not change.
+   */
   static Map<String, Class<?>> storedIn(Logic.Keyed logic) {
     Map<String, Class<?>> types = new HashMap<>();
     types.put("key", logic.keyType());

@@ -86,12 +86,6 @@ public final class StateUpgrade implements CellRewrite {
     Codecs.refuseRenames(valueWas, valueNow);
   }
 
-  /** Likewise, {@link Codecs#refuseRounding}. */
-  public void refuseRounding() {
-    trees.forEachType(Codecs::refuseRounding);
-    Codecs.refuseRounding(valueWas, valueNow);
-  }
-
   public static Schema parse(@Nullable String schema) {
     return new Schema.Parser().parse(Objects.requireNonNull(schema, "a source has no state"));
   }

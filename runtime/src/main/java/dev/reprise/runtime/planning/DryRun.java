@@ -20,7 +20,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.graph.Sessions;
+import dev.reprise.engine.graph.StateDescription;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.engine.task.KeyedTask;
@@ -80,6 +80,12 @@ public final class DryRun {
 
   /** For each aggregate, by name, the total that it gave for each pair of records. */
   final Map<String, List<TrialTotal>> totals = new LinkedHashMap<>();
+
+  /** For each function that places records, by name, the place that it gave to each. */
+  final Map<String, List<TrialTotal>> places = new LinkedHashMap<>();
+
+  /** How many records it was given. */
+  long records;
 
   final FieldTotals fieldTotals;
 
@@ -155,6 +161,7 @@ public final class DryRun {
       this.dataflow = Dataflow.of(code.get(), parameters);
       Thread.currentThread().setContextClassLoader(dataflow.definedBy().getClassLoader());
       for (Sample sample : samples) {
+        records += singly(sample.causes).size();
         outside.supply(sample.answers::get);
         addUp(sample, outside);
         if (withKeys) {
@@ -291,8 +298,8 @@ public final class DryRun {
   private void addUp(Sample sample, RecordedOutside outside) {
     Plan.Operator operator = sample.plan.operator(sample.header.operator());
     Logic logic = dataflow.stage(operator.name()).logic();
-    List<? extends Aggregate<?, ?>> aggregates = aggregatesOf(logic);
-    if (aggregates.isEmpty()) {
+    StateDescription state = dataflow.stage(operator.name()).state();
+    if (state.totals().isEmpty() && state.placings().isEmpty()) {
       return;
     }
     Schema written = new Schema.Parser().parse(operator.inputSchema());
@@ -306,7 +313,7 @@ public final class DryRun {
     Codec<?> codec = (left == null ? logic.input() : left).reading(written);
     List<Plan.Channel> channels =
         sample.plan.channels(sample.plan.tasks(operator.name()).get(sample.header.task()));
-    List<Object> records = new ArrayList<>();
+    List<Object> taken = new ArrayList<>();
     for (LogEntry.Cause event : singly(sample.causes)) {
       if (event instanceof LogEntry.Input input
           && channels.get(input.channel()).producer().operator().kind() != Plan.Kind.BROADCAST) {
@@ -315,16 +322,25 @@ public final class DryRun {
         one.next();
         Object record =
             codec.read(new ByteReader().reset(one.array(), one.valueOffset(), one.end()));
-        records.add(left == null ? record : new Either.Left<>(record));
+        taken.add(left == null ? record : new Either.Left<>(record));
       }
     }
-    for (int place = 0; place < aggregates.size(); place++) {
-      var own = totals.computeIfAbsent("aggregate " + (place + 1), _ -> new ArrayList<>());
+    addUp(state.totals(), taken, totals, outside);
+    addUp(state.placings(), taken, places, outside);
+  }
+
+  private static void addUp(
+      Map<String, Aggregate<?, ?>> folds,
+      List<Object> records,
+      Map<String, List<TrialTotal>> results,
+      RecordedOutside outside) {
+    folds.forEach((name, fold) -> {
+      var own = results.computeIfAbsent(name, _ -> new ArrayList<>());
       for (int i = 0; i < records.size(); i++) {
         seed(outside, own.size());
-        own.add(total(aggregates.get(place), records.get(i / 2), records.get(i)));
+        own.add(total(fold, records.get(i / 2), records.get(i)));
       }
-    }
+    });
   }
 
   /**
@@ -332,15 +348,6 @@ public final class DryRun {
    */
   static void seed(RecordedOutside outside, int place) {
     outside.play(Bytes.EMPTY, () -> Long.MIN_VALUE | place);
-  }
-
-  /** Those whose totals are told apart by their places alone. */
-  static List<? extends Aggregate<?, ?>> aggregatesOf(Logic logic) {
-    return switch (logic) {
-      case Logic.Windowed<?, ?, ?> windowed -> windowed.aggregates();
-      case Sessions<?, ?, ?> sessions -> sessions.aggregates();
-      default -> List.of();
-    };
   }
 
   @SuppressWarnings("unchecked") // The records are of the aggregate's operator.

@@ -10,18 +10,21 @@ import dev.reprise.effects.RecordedOutside;
 import dev.reprise.engine.graph.Logic;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the totals that a {@code process} keeps made of their items in a {@link DryRun}. Its
  * functions choose the items, and may change freely, so a new aggregate whose total differs is
- * given the old version's items. Items that don't convert to the new type are not compared.
+ * given the old version's items. If those don't convert to the new type, it stays untried.
  */
 final class FieldTotals {
   private record Added(StateField.OfTotal<?, ?> field, Object item) {}
@@ -29,8 +32,8 @@ final class FieldTotals {
   /** An event, and the place of an item among those that it added to a field. */
   private record Place(Object event, String field, int index) {}
 
-  /** The total of an item and the one before it. */
-  private record Pair(TrialTotal earlier, TrialTotal later, TrialTotal total) {}
+  /** The total of an item and the one before it, which are null if they can't be written. */
+  private record Pair(@Nullable TrialTotal earlier, @Nullable TrialTotal later, TrialTotal total) {}
 
   private final List<Added> pending = new ArrayList<>();
   private final Map<String, Object> lastItems = new HashMap<>();
@@ -44,9 +47,14 @@ final class FieldTotals {
     this.older = older;
   }
 
-  static boolean areKeptBy(Logic logic) {
+  /** The names of the fields that hold totals. */
+  static Set<String> keptBy(Logic logic) {
     return logic instanceof Logic.Processed<?, ?, ?, ?> process
-        && process.fields().stream().anyMatch(it -> it instanceof StateField.OfTotal);
+        ? process.fields().stream()
+            .filter(it -> it instanceof StateField.OfTotal)
+            .map(StateField::name)
+            .collect(Collectors.toSet())
+        : Set.of();
   }
 
   void add(StateField.OfTotal<?, ?> field, Object item) {
@@ -85,22 +93,19 @@ final class FieldTotals {
       StateField.OfTotal<?, ?> field,
       @Nullable Object earlier,
       @Nullable Object later) {
-    if (earlier == null || later == null) {
-      return;
-    }
-    TrialTotal first = written(earlier);
-    TrialTotal second = written(later);
-    if (first != null && second != null) {
+    if (earlier != null && later != null) {
+      TrialTotal first = written(earlier);
+      TrialTotal second = written(later);
       DryRun.seed(outside, place.hashCode());
       pairs.put(place, new Pair(first, second, DryRun.total(field.aggregate(), earlier, later)));
     }
   }
 
   /** The old item as one of this version's, or null. One that has only gained fields stays. */
-  private @Nullable Object inPlaceOf(Object own, TrialTotal old) {
+  private @Nullable Object inPlaceOf(Object own, @Nullable TrialTotal old) {
     TrialTotal now = written(own);
-    TrialTotal converted = now == null ? null : old.as(now.schema());
-    if (now == null || converted == null) {
+    TrialTotal converted = now == null || old == null ? null : old.as(now.schema());
+    if (old == null || now == null || converted == null) {
       return null;
     }
     try {
@@ -116,17 +121,24 @@ final class FieldTotals {
     return item instanceof Enum<?> constant ? constant.getDeclaringClass() : item.getClass();
   }
 
-  /** How a newer version's totals differ, or null if none is seen to. */
-  @Nullable String changeIn(FieldTotals newer) throws IOException {
+  /** How a newer version's totals differ, for each field in which any is seen to. */
+  Collection<String> changesIn(FieldTotals newer, Set<String> compared) throws IOException {
+    Map<String, String> changes = new TreeMap<>();
     for (var entry : pairs.entrySet()) {
-      Pair was = entry.getValue();
+      String field = entry.getKey().field;
+      TrialTotal was = entry.getValue().total;
       Pair is = newer.pairs.get(entry.getKey());
-      if (is != null && was.total.differsFrom(is.total)) {
-        return "its total %s gave %s and now gives %s"
-            .formatted(entry.getKey().field, was.total.print(), is.total.print());
+      if (is != null && was.canBeComparedWith(is.total) && !changes.containsKey(field)) {
+        compared.add("total " + field);
+        if (was.differsFrom(is.total)) {
+          changes.put(
+              field,
+              "for the same items, its total %s gave %s and now gives %s, so it would add the new totals to the old"
+                  .formatted(field, was.print(), is.total.print()));
+        }
       }
     }
-    return null;
+    return changes.values();
   }
 
   /** An item is never stored, so it may be of a type that can't be. */

@@ -25,10 +25,14 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -57,10 +61,6 @@ public final class NamedClasses {
   private static final Pattern SERIAL =
       Pattern.compile(
           "java\\.io\\.Serializable\\('(rO0A(?:[A-Za-z0-9+/]{4})*+(?:[A-Za-z0-9+/]{2,3})?)");
-
-  /** For each kind of number, the others that hold all of its values exactly. */
-  private static final Map<String, String> WIDER =
-      Map.of("B", "SIJFD", "S", "IJFD", "I", "JD", "F", "D");
 
   /** How often a scan may lose its snapshot without having got to another key group. */
   private static final int MOST_STALLS = 3;
@@ -97,11 +97,11 @@ public final class NamedClasses {
   }
 
   /**
-   * Why the jar {@code is} can't take over the state that {@code was} left, or null.
+   * By operator, why the jar {@code is} can't take over the state that {@code was} left.
    *
    * @param operators those whose state it would take over
    */
-  public static @Nullable String refusal(
+  public static Map<String, List<String>> reasons(
       Store store,
       Plan plan,
       List<TaskSnapshot> snapshots,
@@ -110,52 +110,44 @@ public final class NamedClasses {
       Path was,
       Path is)
       throws IOException {
+    Map<String, List<String>> reasons = new HashMap<>();
     NamedClasses classes = null;
     for (Plan.Operator operator : plan.operators()) {
-      String name = operator.name();
-      List<TaskSnapshot> own = ownOf(operator, snapshots);
-      boolean holds =
-          hasText(operator.inputSchema()) && own.stream().anyMatch(TaskSnapshot::holdsRecords);
-      if (!operators.contains(name)
-          || !(holds || hasText(operator.keySchema()) || hasText(operator.stateSchema()))) {
-        continue;
-      }
-      classes = classes == null ? new NamedClasses(was, is) : classes;
-      String why =
-          classes.unfit.isEmpty()
-              ? null
-              : holds
-                  ? "some have changed while it holds records that wait for its timers. Let those"
-                      + " fire"
-                  : classes.unfitIn(store, plan.keyGroups(), operator, own, later);
-      if (why != null) {
-        return "%1$s can't carry on from its snapshot: its state names its classes, and %2$s; or start it afresh, with a new name and --drop %1$s; or, if its stored objects still fit, add --keep-state %1$s"
-            .formatted(name, why);
+      if (operators.contains(operator.name())
+          && (hasText(operator.keySchema()) || hasText(operator.stateSchema()))) {
+        classes = classes == null ? new NamedClasses(was, is) : classes;
+        classes
+            .unfitIn(store, plan.keyGroups(), operator, ownOf(operator, snapshots), later)
+            .forEach(why ->
+                reasons
+                    .computeIfAbsent(operator.name(), _ -> new ArrayList<>())
+                    .add("its state names its classes, and " + why));
       }
     }
-    return null;
+    return reasons;
   }
 
   private static List<TaskSnapshot> ownOf(Plan.Operator operator, List<TaskSnapshot> all) {
     return all.stream().filter(it -> it.operator().equals(operator.name())).toList();
   }
 
-  private @Nullable String unfitIn(
+  private Set<String> unfitIn(
       Store store, int groups, Plan.Operator operator, List<TaskSnapshot> own, LaterSnapshots later)
       throws IOException {
     Function<Cell, String> printer = printerFor(operator);
+    Set<String> found = new TreeSet<>();
     int group = 0;
-    for (int stalls = 0; ; own = ownOf(operator, later.read())) {
+    for (int stalls = 0; !unfit.isEmpty(); own = ownOf(operator, later.read())) {
       int first = group;
       try {
         for (Cell cell : new SnapshotReader(store, groups, Runs.forTask(own, first, groups - 1))) {
-          String why = unfitIn(printer.apply(cell));
-          if (why != null) {
-            return why + ". Keep it as it was";
+          found.addAll(unfitIn(printer.apply(cell)));
+          if (found.size() == unfit.size()) {
+            break;
           }
           group = Keys.group(Keys.hash(cell.key(), 0, cell.key().length), groups);
         }
-        return null;
+        break;
       } catch (UncheckedIOException e) {
         stalls = group == first ? stalls + 1 : 0;
         if (!(e.getCause() instanceof NoSuchFileException) || stalls > MOST_STALLS) {
@@ -163,6 +155,7 @@ public final class NamedClasses {
         }
       }
     }
+    return found;
   }
 
   /** Gives a cell's key and all of its state, as JSON. */
@@ -206,22 +199,40 @@ public final class NamedClasses {
     }
   }
 
-  /** A class may gain and lose fields, and gain constants. */
+  /**
+   * A class must keep exactly its fields. A text has them all, so one that is a key would not be
+   * found again, and no constructor gives a new field its value. An enum may gain constants.
+   */
   private static @Nullable String changeOf(String name, ClassModel was, ClassModel is) {
-    Map<String, FieldModel> fields = new HashMap<>();
-    is.fields().forEach(it -> fields.put(it.fieldName().stringValue(), it));
-    for (FieldModel old : was.fields()) {
-      FieldModel now = fields.get(old.fieldName().stringValue());
-      if (now == null && (old.flags().flagsMask() & ClassFile.ACC_ENUM) != 0) {
-        return "%s has lost its constant %s".formatted(name, old.fieldName().stringValue());
-      } else if (now != null
-          && isStored(old)
-          && isStored(now)
-          && !takes(typeOf(now), typeOf(old))) {
-        return "the field %s of %s has another type".formatted(old.fieldName().stringValue(), name);
+    Map<String, String> before = membersOf(was);
+    Map<String, String> after = membersOf(is);
+    List<String> changes = new ArrayList<>();
+    before.forEach((member, type) -> {
+      String now = after.remove(member);
+      if (now == null) {
+        changes.add("%s has lost its %s".formatted(name, member));
+      } else if (!now.equals(type)) {
+        changes.add("the %s of %s has another type".formatted(member, name));
+      }
+    });
+    after.keySet().stream()
+        .filter(it -> !it.startsWith("constant "))
+        .forEach(it -> changes.add("%s has gained the %s".formatted(name, it)));
+    return changes.isEmpty() ? null : String.join(", and ", changes);
+  }
+
+  /** The type of each. */
+  private static Map<String, String> membersOf(ClassModel type) {
+    Map<String, String> members = new TreeMap<>();
+    type.superclass().ifPresent(it -> members.put("superclass", it.asInternalName()));
+    for (FieldModel field : type.fields()) {
+      boolean constant = (field.flags().flagsMask() & ClassFile.ACC_ENUM) != 0;
+      if (constant || isStored(field)) {
+        members.put(
+            (constant ? "constant " : "field ") + field.fieldName().stringValue(), typeOf(field));
       }
     }
-    return null;
+    return members;
   }
 
   private static boolean isStored(FieldModel field) {
@@ -235,20 +246,16 @@ public final class NamedClasses {
         .orElse(field.fieldType().stringValue());
   }
 
-  private static boolean takes(String is, String was) {
-    return is.equals(was) || WIDER.getOrDefault(was, "").contains(is);
-  }
-
-  /** Why the first class that a text names and that no longer fits does not, or null. */
-  @Nullable String unfitIn(String text) {
+  /** Why each class that a text names and that no longer fits does not. */
+  List<String> unfitIn(String text) {
     return Stream.concat(
             NAME.matcher(text).results().map(MatchResult::group),
             SERIAL.matcher(text).results().flatMap(it -> serialized(it.group(1))))
         .flatMap(name -> Stream.iterate(name, it -> it != null, superclasses::get))
         .filter(unfit::containsKey)
         .map(unfit::get)
-        .findFirst()
-        .orElse(null);
+        .distinct()
+        .toList();
   }
 
   /** The names in Java's serialization, each of which has its length before it. */

@@ -8,8 +8,10 @@ import dev.reprise.api.internal.Scripted;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.state.collection.TreeSchemas;
 import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -25,19 +27,67 @@ import org.jspecify.annotations.Nullable;
  */
 record ScriptMeanings(
     Scripted was, Scripted is, Set<String> atRisk, Set<String> kept, Set<String> ended) {
-  /** Why the new version can't carry on from the old one, or null if it can. */
-  @Nullable String refusal(Plan before, Plan after) {
+  /** Every reason why the new version can't carry on from the old one. */
+  List<String> refusals(Plan before, Plan after) {
     Map<String, Set<String>> meanings =
         Stream.concat(was.parts().stream(), is.parts().stream())
             .filter(it -> !it.output())
             .collect(groupingBy(Scripted.Part::name, mapping(Scripted.Part::meaning, toSet())));
-    String refusal = misfit(before, after);
-    if (refusal == null && !atRisk.isEmpty()) {
-      refusal =
-          new ScriptWiring(ScriptOutline.of(was), ScriptOutline.of(is), meanings, kept, ended)
-              .refusal();
+    List<String> refusals = new ArrayList<>();
+    for (Scripted.Part part : is.parts()) {
+      String lack = lackOfRows(part);
+      if (lack != null) {
+        return List.of(lack);
+      }
+      Stream.ofNullable(misfit(part, before, after)).forEach(refusals::add);
     }
-    return refusal;
+    if (!atRisk.isEmpty()) {
+      var wiring =
+          new ScriptWiring(ScriptOutline.of(was), ScriptOutline.of(is), meanings, kept, ended);
+      Stream.ofNullable(wiring.refusal()).forEach(refusals::add);
+    }
+    for (Scripted.Part part : is.parts()) {
+      String change =
+          !part.output() && atRisk.contains(part.name()) ? otherRows(part.name(), was, is) : null;
+      if (change != null) {
+        refusals.add(
+            ("%1$s (%2$s) can't carry on from its snapshot, since %3$s. To start it afresh, rename"
+                    + " it with SELECT /*+ NAME('other') */, add --drop %1$s, and have it read its"
+                    + " tables under other names. To join by the rows that it has, add"
+                    + " --keep-state %1$s")
+                .formatted(part.name(), part.description(), change));
+      }
+    }
+    return refusals;
+  }
+
+  /** How a join's stored rows differ from those that it would now have chosen, or null. */
+  private static @Nullable String otherRows(String join, Scripted was, Scripted is) {
+    List<String> old = choiceOfKeptRows(was, join);
+    List<String> now = choiceOfKeptRows(is, join);
+    if (old == null || now == null) {
+      return null;
+    } else if (!old.equals(now)) {
+      return "the rows that it keeps passed other steps (was: %s; now: %s)"
+          .formatted(onlyIn(old, now), onlyIn(now, old));
+    }
+    String rows = Scripted.ROWS_OF + join;
+    String function =
+        now.isEmpty()
+            ? null
+            : changedFunction(was, is, was.bases().get(rows), is.bases().get(rows), true);
+    return function == null ? null : "the rows that it keeps passed other code of " + function;
+  }
+
+  private static @Nullable List<String> choiceOfKeptRows(Scripted script, String operator) {
+    ScriptOutline outline = ScriptOutline.of(script);
+    ScriptOutline.Block block = outline.stage(operator);
+    return block == null ? null : outline.choiceOfKeptRows(block);
+  }
+
+  private static String onlyIn(List<String> steps, List<String> others) {
+    List<String> own = steps.stream().filter(it -> !others.contains(it)).toList();
+    return own.isEmpty() ? "none" : String.join(", then ", own);
   }
 
   /** See {@link StateChanges#of}. */
@@ -55,7 +105,11 @@ record ScriptMeanings(
               .formatted(described(old, was, is), described(part, is, was)));
     }
     String function = changedFunction(was, is, had, has, true);
-    return function == null ? List.of() : List.of("the code of " + function + " has changed");
+    return Stream.of(
+            function == null ? null : "the code of " + function + " has changed",
+            otherRows(operator, was, is))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private static Scripted.@Nullable Part partOf(Scripted script, String name, boolean output) {
@@ -73,58 +127,66 @@ record ScriptMeanings(
             : ", in plan version " + script.planVersion());
   }
 
-  private @Nullable String misfit(Plan before, Plan after) {
-    Map<String, Scripted.Basis> earlier = was.bases();
-    Map<String, Scripted.Basis> later = is.bases();
-    for (Scripted.Part part : is.parts()) {
-      Scripted.Basis had = earlier.get(part.id());
-      Scripted.Basis has = later.get(part.id());
-      Scripted.Part old = partOf(was, part.name(), part.output());
-      String updater = part.updatedBy().stream().filter(atRisk::contains).findFirst().orElse(null);
-      boolean hasState = !part.output() && atRisk.contains(part.name());
-      boolean byKey = has == null ? part.output() : has.byKey();
-      if (old != null
-          && hasState
-          && !(basis(old, had, has).meaning().equals(basis(part, has, had).meaning())
-              && storedFields(before, part).equals(storedFields(after, part)))) {
-        return ("%1$s can't carry on from its snapshot, since it or its input has another"
-                + " meaning.\n"
-                + "  was: %2$s\n"
-                + "  now: %3$s\n"
-                + "To start it afresh, rename it with SELECT /*+ NAME('other') */ and add"
-                + " --drop %1$s. To keep its state all the same, add --keep-state %1$s")
-            .formatted(part.name(), described(old, was, is), described(part, is, was));
-      } else if (old == null && updater != null && is.correctRetractions().contains(part.name())) {
-        return ("%1$s (%2$s) is new, and lacks the rows that %3$s has already given. If %3$s never"
-                + " repeats a change and always has the whole old row, and no query uses a change's"
-                + " time or place, begin the script with SET"
-                + " 'table.exec.source.cdc-events-duplicate' = 'false'. Otherwise the state may be"
-                + " wrong already, so submit the script as a new pipeline, with empty outputs")
-            .formatted(part.name(), part.description(), updater);
-      } else if (updater != null
-          && !kept.contains(part.name())
-          && (old == null
-              ? !byKey
-              : !basis(old, had, has).updates().equals(basis(part, has, had).updates()))) {
-        return ("%1$s (%2$s) %3$s, so %4$s would retract rows that %1$s never had. To start %4$s"
-                + " afresh too, rename it and add --drop %4$s. To go on all the same, add"
-                + " --keep-state %4$s")
-            .formatted(
-                part.name(),
-                part.description(),
-                old == null ? "is new" : "now gets other rows",
-                updater);
-      }
-      if (old != null && (hasState || (updater != null && !kept.contains(part.name())))) {
-        String function = changedFunction(was, is, had, has, hasState);
-        if (function != null) {
-          return ("%1$s (%2$s) can't carry on, since the code of %3$s has changed. To start it"
-                  + " afresh, rename it with SELECT /*+ NAME('other') */ and add --drop %4$s."
-                  + " If the function gives what it gave, and any accumulator has the fields"
-                  + " that it had, add --keep-state %4$s")
-              .formatted(
-                  part.name(), part.description(), function, hasState ? part.name() : updater);
-        }
+  /** A refusal that no option overrules, and that therefore stands alone. */
+  private @Nullable String lackOfRows(Scripted.Part part) {
+    String updater = updaterOf(part);
+    if (updater == null
+        || partOf(was, part.name(), part.output()) != null
+        || !is.correctRetractions().contains(part.name())) {
+      return null;
+    }
+    return ("%1$s (%2$s) is new, and lacks the rows that %3$s has already given. If %3$s never"
+            + " repeats a change and always has the whole old row, and no query uses a change's"
+            + " time or place, begin the script with SET"
+            + " 'table.exec.source.cdc-events-duplicate' = 'false'. Otherwise the state may be"
+            + " wrong already, so submit the script as a new pipeline, with empty outputs")
+        .formatted(part.name(), part.description(), updater);
+  }
+
+  private @Nullable String updaterOf(Scripted.Part part) {
+    return part.updatedBy().stream().filter(atRisk::contains).findFirst().orElse(null);
+  }
+
+  private @Nullable String misfit(Scripted.Part part, Plan before, Plan after) {
+    Scripted.Basis had = was.bases().get(part.id());
+    Scripted.Basis has = is.bases().get(part.id());
+    Scripted.Part old = partOf(was, part.name(), part.output());
+    String updater = updaterOf(part);
+    boolean hasState = !part.output() && atRisk.contains(part.name());
+    boolean byKey = has == null ? part.output() : has.byKey();
+    if (old != null
+        && hasState
+        && !(basis(old, had, has).meaning().equals(basis(part, has, had).meaning())
+            && storedFields(before, part).equals(storedFields(after, part)))) {
+      return ("%1$s can't carry on from its snapshot, since it or its input has another"
+              + " meaning.\n"
+              + "  was: %2$s\n"
+              + "  now: %3$s\n"
+              + "To start it afresh, rename it with SELECT /*+ NAME('other') */ and add"
+              + " --drop %1$s. To keep its state all the same, add --keep-state %1$s")
+          .formatted(part.name(), described(old, was, is), described(part, is, was));
+    } else if (updater != null
+        && !kept.contains(part.name())
+        && (old == null
+            ? !byKey
+            : !basis(old, had, has).updates().equals(basis(part, has, had).updates()))) {
+      return ("%1$s (%2$s) %3$s, so %4$s would retract rows that %1$s never had. To start %4$s"
+              + " afresh too, rename it and add --drop %4$s. To go on all the same, add"
+              + " --keep-state %4$s")
+          .formatted(
+              part.name(),
+              part.description(),
+              old == null ? "is new" : "now gets other rows",
+              updater);
+    }
+    if (old != null && (hasState || (updater != null && !kept.contains(part.name())))) {
+      String function = changedFunction(was, is, had, has, hasState);
+      if (function != null) {
+        return ("%1$s (%2$s) can't carry on, since the code of %3$s has changed. To start it"
+                + " afresh, rename it with SELECT /*+ NAME('other') */ and add --drop %4$s."
+                + " If the function gives what it gave, and any accumulator has the fields"
+                + " that it had, add --keep-state %4$s")
+            .formatted(part.name(), part.description(), function, hasState ? part.name() : updater);
       }
     }
     return null;

@@ -19,12 +19,16 @@ record ScriptOutline(List<Block> blocks) {
   private static final Pattern COUNTS_BY_BRANCH =
       Pattern.compile("aggregate COUNT\\(\\*\\) FILTER \\(\\$f\\d+ = 0\\)");
 
+  private static final Pattern KEEPS_A_TABLE =
+      Pattern.compile("the whole right table|each key's latest version");
+
   /**
    * An input, an operator, or one INSERT into an output.
    *
    * @param sides how its rows come about, for each side of a join and each branch of a union
    * @param constants the rows of a VALUES, or else nothing
    * @param does what an operator does, or else nothing
+   * @param keeps what it stores, or else nothing
    */
   record Block(
       String kind,
@@ -32,7 +36,8 @@ record ScriptOutline(List<Block> blocks) {
       String place,
       List<List<Feed>> sides,
       String constants,
-      String does) {
+      String does,
+      String keeps) {
     Stream<Feed> feeds() {
       return sides.stream().flatMap(List::stream);
     }
@@ -79,7 +84,8 @@ record ScriptOutline(List<Block> blocks) {
               title.group(3),
               items(body, "takes ").map(ScriptOutline::feeds).toList(),
               items(body, "reads  values").findAny().orElse(""),
-              items(body, "does ").findAny().orElse("")));
+              items(body, "does ").findAny().orElse(""),
+              items(body, "keeps ").findAny().orElse("")));
     }
     return new ScriptOutline(blocks);
   }
@@ -132,5 +138,31 @@ record ScriptOutline(List<Block> blocks) {
     List<List<Feed>> sides =
         excepts || intersects ? operator.feeds().map(List::of).toList() : operator.sides;
     return sides.size() < 2 ? List.of() : sides;
+  }
+
+  /**
+   * The steps that choose the rows which an operator keeps with no bound in event time, to match
+   * them with later ones. The planner moves a term of an ON that uses one side among these.
+   */
+  List<String> choiceOfKeptRows(Block operator) {
+    List<List<Feed>> sides = comparedBy(operator);
+    boolean both = operator.keeps.startsWith("all rows of") || operator.sides.size() == 1;
+    boolean right = KEEPS_A_TABLE.matcher(operator.keeps).lookingAt();
+    return sides.stream()
+        .skip(both ? 0 : right ? 1 : sides.size())
+        .flatMap(List::stream)
+        .flatMap(this::stepsOf)
+        .toList();
+  }
+
+  /** It leaves out the lines that change when another query begins to share a table or a step. */
+  private Stream<String> stepsOf(Feed feed) {
+    Block source = stage(feed.source);
+    return Stream.concat(
+        source == null ? Stream.empty() : source.feeds().flatMap(this::stepsOf),
+        feed.steps
+            .lines()
+            .map(String::strip)
+            .filter(it -> !it.isEmpty() && !it.equals("shared") && !it.startsWith("read ")));
   }
 }

@@ -7,29 +7,32 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
-import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.upgrade.StateUpgrade;
-import dev.reprise.formats.GeneratedUnits;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the upgrades whose types fit and yet would misread the state: a key function that now gives
- * other keys, aggregates that give other totals, and a join's sides that have changed places. It
- * tries both versions on real records. Unlike {@link UpgradeCheck}, the user may overrule it.
+ * Finds the upgrades whose schemas fit and yet might misread the state. It compares what both
+ * versions say that their state means, and tries on real records what only a function can say:
+ * keys, totals, orders and a join's sides. Unlike {@link UpgradeCheck}, the user may overrule it,
+ * so one refusal has every reason.
  */
 public final class StateMeaningCheck {
   /**
@@ -86,10 +89,13 @@ public final class StateMeaningCheck {
 
   private boolean mendsTotals;
 
-  /** Why each operator's keys, or its totals, could not be compared. */
-  private final Map<String, String> untriedKeys = new TreeMap<>();
+  /** By operator, what shows that its state would be misread. */
+  private final Map<String, Set<String>> reasons = new TreeMap<>();
 
-  private final Map<String, String> untriedTotals = new TreeMap<>();
+  /** By operator, why something that its state depends on could not be compared. */
+  private final Map<String, Set<String>> doubts = new TreeMap<>();
+
+  private final Map<String, Long> recordsTried = new TreeMap<>();
 
   /**
    * {@link UpgradeCheck} must have found no fault.
@@ -132,52 +138,86 @@ public final class StateMeaningCheck {
     return this;
   }
 
-  /** What the records show against the new version's taking over the snapshots, or null. */
-  public @Nullable String refusal() throws IOException {
-    if (scripts != null) {
-      return scripts.refusal(was.plan, is.plan);
-    }
-    for (Plan.Operator operator : was.plan.operators()) {
-      String refusal = atRisk.contains(operator.name()) ? unfit(operator) : null;
-      if (refusal == null && staying.contains(operator.name())) {
-        refusal = compare(operator);
-      }
-      if (refusal != null) {
-        return refusal;
-      }
-    }
-    return null;
+  /** Adds reasons that another check has found, by operator. */
+  public StateMeaningCheck besides(Map<String, List<String>> found) {
+    found.forEach((name, some) -> some.forEach(it -> note(reasons, name, it)));
+    return this;
   }
 
-  /** As {@link #refusal}, but state that could not be tried is a reason too. */
+  /** What shows that the new version would misread the snapshots, or null. */
+  public @Nullable String refusal() throws IOException {
+    return refusal(false);
+  }
+
+  /** As {@link #refusal}, but state that could not be compared is a reason too. */
   public @Nullable String refusalUnlessTried() throws IOException {
-    String refusal = refusal();
-    if (refusal != null || scripts != null) {
-      return refusal;
+    return refusal(true);
+  }
+
+  /** By operator, how many of its records both versions were given. It follows a refusal's call. */
+  public Map<String, Long> recordsTried() {
+    return recordsTried;
+  }
+
+  private @Nullable String refusal(boolean doubtsCount) throws IOException {
+    List<String> refusals = new ArrayList<>();
+    if (scripts != null) {
+      refusals.addAll(scripts.refusals(was.plan, is.plan));
+    } else if (!atRisk.isEmpty()) {
+      compareAll();
     }
-    Map<String, String> untried = new TreeMap<>(untriedTotals);
-    untried
-        .keySet()
-        .removeIf(it -> mendsTotals && DryRun.aggregatesOf(changed.stage(it).logic()).size() < 2);
-    untried.putAll(untriedKeys);
-    for (String name : atRisk) {
-      Set<String> old = feeders(was.plan, name);
-      Set<String> now = feeders(is.plan, name);
-      if (!old.containsAll(now) && !now.containsAll(old)) {
-        untried.put(name, "its keys now come from another operator");
+    if (!doubtsCount) {
+      doubts.clear();
+    }
+    reasons.forEach((name, some) -> {
+      some.addAll(Objects.requireNonNullElse(doubts.remove(name), Set.of()));
+      refusals.add(
+          "%1$s can't carry on from its snapshot: %2$s. Keep it as it was; or start it afresh, with a new name and --drop %1$s; or, if this is meant, add --keep-state %1$s"
+              .formatted(name, String.join("; and ", some)));
+    });
+    if (!doubts.isEmpty()) {
+      refusals.add(
+          "the code or its parameters have changed, and could not be tried against the state of %s. If their keys, aggregates, settings and sides are as before, add --keep-state %s"
+              .formatted(
+                  doubts.entrySet().stream()
+                      .map(it -> "%s (%s)".formatted(it.getKey(), String.join("; ", it.getValue())))
+                      .collect(Collectors.joining(", ")),
+                  String.join(" --keep-state ", doubts.keySet())));
+    }
+    return refusals.isEmpty() ? null : String.join("\n", refusals);
+  }
+
+  private static void note(Map<String, Set<String>> notes, String operator, String text) {
+    notes.computeIfAbsent(operator, _ -> new LinkedHashSet<>()).add(text);
+  }
+
+  private void compareAll() throws IOException {
+    Dataflow old = null;
+    try {
+      old = Dataflow.of(was.definition.get(), was.parameters, was.plan);
+    } catch (RuntimeException | LinkageError e) {
+      atRisk.forEach(it -> note(doubts, it, "its old code can't be defined: " + e.getMessage()));
+    }
+    for (Plan.Operator operator : was.plan.operators()) {
+      String name = operator.name();
+      if (old != null && atRisk.contains(name)) {
+        compareDescriptions(name, old);
+      }
+      if (staying.contains(name)) {
+        compareOnRecords(name, old);
       }
     }
-    if (untried.isEmpty()) {
-      return null;
+  }
+
+  private void compareDescriptions(String name, Dataflow old) {
+    boolean known =
+        old.stage(name).state().isKnownInFull() && changed.stage(name).state().isKnownInFull();
+    StateChanges.of(name, old, changed).forEach(it -> note(known ? reasons : doubts, name, it));
+    Set<String> before = feeders(was.plan, name);
+    Set<String> now = feeders(is.plan, name);
+    if (!before.containsAll(now) && !now.containsAll(before)) {
+      note(doubts, name, "its keys now come from another operator");
     }
-    return "the code or its parameters have changed, and could not be tried against the state of %s. If their keys, aggregates and sides are as before, add %s"
-        .formatted(
-            untried.entrySet().stream()
-                .map(it -> "%s (%s)".formatted(it.getKey(), it.getValue()))
-                .collect(Collectors.joining(", ")),
-            untried.keySet().stream()
-                .map(name -> "--keep-state " + name)
-                .collect(Collectors.joining(" ")));
   }
 
   /** The operators that make this one's keys. */
@@ -188,61 +228,8 @@ public final class StateMeaningCheck {
         .collect(Collectors.toSet());
   }
 
-  /** What is wrong without trying any record. */
-  private @Nullable String unfit(Plan.Operator operator) {
-    String name = operator.name();
-    StateUpgrade upgrade = StateUpgrade.between(operator, is.plan.operator(name), 0);
-    try {
-      if (upgrade != null) {
-        upgrade.refuseRounding();
-      }
-    } catch (IllegalArgumentException e) {
-      return refuse(name, e.getMessage() + " Keep its type");
-    }
-    String rescaled = changeOfUnit(name);
-    if (rescaled != null) {
-      return refuse(name, rescaled + ". Keep the old class for the state");
-    }
-    return lacksTimerFunction(changed, name)
-            && operator.kind() == Plan.Kind.PROCESS
-            && hadTimerFunction(name)
-        ? refuse(
-            name,
-            "the new code has no timer function, so it would fail on a timer that is still set."
-                + " Keep one, which may do nothing, until none is")
-        : null;
-  }
-
-  private @Nullable String changeOfUnit(String name) {
-    Map<String, Class<?>> types = changed.stage(name).storedTypes();
-    if (types.values().stream().noneMatch(GeneratedUnits::areIn)) {
-      return null;
-    }
-    Dataflow old;
-    try {
-      old = Dataflow.of(was.definition.get(), was.parameters, was.plan);
-    } catch (RuntimeException | LinkageError _) {
-      return "its old code can't be defined, so the scales and units in its state are unknown";
-    }
-    return GeneratedUnits.change(old.stage(name).storedTypes(), types);
-  }
-
-  private boolean hadTimerFunction(String name) {
-    try {
-      return !lacksTimerFunction(Dataflow.of(was.definition.get(), was.parameters), name);
-    } catch (RuntimeException | LinkageError _) {
-      return false; // Code that can't be defined must not stand in the way of its fix.
-    }
-  }
-
-  private static boolean lacksTimerFunction(Dataflow dataflow, String name) {
-    return dataflow.stage(name).logic() instanceof Logic.Processed<?, ?, ?, ?> logic
-        && !logic.hasTimerFunction();
-  }
-
-  /** Compares the operator's own totals, and the keys that it gives to others. */
-  private @Nullable String compare(Plan.Operator operator) throws IOException {
-    String name = operator.name();
+  /** Compares the operator's own totals and orders, and the keys that it gives to others. */
+  private void compareOnRecords(String name, @Nullable Dataflow old) throws IOException {
     // What adds up a window's hot keys neither makes keys nor has aggregates of its own.
     boolean adds = DryRun.spreadWindow(changed, name) != null;
     List<String> fed =
@@ -250,44 +237,57 @@ public final class StateMeaningCheck {
             .filter(it -> !adds && feeders(was.plan, it).contains(name))
             .filter(it -> feeders(is.plan, it).contains(name))
             .toList();
-    boolean totals =
-        atRisk.contains(name)
-            && (operator.kind() == Plan.Kind.WINDOW || operator.kind() == Plan.Kind.SESSION)
-            && !DryRun.aggregatesOf(changed.stage(name).logic()).isEmpty();
-    // Only what is seen counts against these, since empty state may never lead to a total.
-    boolean fields =
-        atRisk.contains(name) && !mendsTotals && FieldTotals.areKeptBy(changed.stage(name).logic());
-    if (fed.isEmpty() && !totals && !fields) {
-      return null;
+    Set<String> own = new TreeSet<>();
+    if (old != null && atRisk.contains(name)) {
+      own.addAll(functionsOf(old.stage(name)));
+      own.retainAll(functionsOf(changed.stage(name)));
     }
+    if (fed.isEmpty() && own.isEmpty()) {
+      return;
+    }
+    boolean fields = !mendsTotals && !FieldTotals.keptBy(changed.stage(name).logic()).isEmpty();
     Comparison trial;
     // A refused call spoils its classes, and must not count against another operator.
-    try (PipelineCode old = was.confinedAgain();
+    try (PipelineCode before = was.confinedAgain();
         PipelineCode now = is.confinedAgain()) {
       trial =
-          new Comparison(
-              name, was.confinedAs(old), is.confinedAs(now), !fed.isEmpty(), totals, fields);
+          new Comparison(name, was.confinedAs(before), is.confinedAs(now), !fed.isEmpty(), fields);
       samples.offer(name, trial);
     }
-    if (trial.refusal != null || (trial.newest == null && samples.coverAllOf(name))) {
-      return trial.refusal;
+    if (trial.differed || (trial.newest == null && samples.coverAllOf(name))) {
+      return;
     }
     String untried =
         trial.newest == null ? "no listed capture has a record of " + name : trial.untried;
-    if (untried != null && totals) {
-      untriedTotals.put(name, untried);
-    }
-    for (String consumer : fed) {
-      if (untried != null) {
-        untriedKeys.putIfAbsent(consumer, untried);
-      } else if (!trial.reached.contains(withItsHotKeys(consumer))) {
-        untriedKeys.putIfAbsent(
-            consumer,
-            "with empty state and only the recorded lookups, no captured record of %s reached it in both versions"
-                .formatted(name));
+    for (String function : own) {
+      if (untried != null || !(adds || trial.compared.contains(function))) {
+        note(doubts, name, Objects.requireNonNullElse(untried, unreached(name, "its " + function)));
       }
     }
-    return null;
+    for (String consumer : fed) {
+      if (untried != null || !trial.reached.contains(withItsHotKeys(consumer))) {
+        note(doubts, consumer, Objects.requireNonNullElse(untried, unreached(name, "it")));
+      }
+    }
+  }
+
+  private static String unreached(String operator, String what) {
+    return "with empty state and only the recorded lookups, no captured record of %s reached %s in both versions"
+        .formatted(operator, what);
+  }
+
+  /**
+   * The names of those that must give what they gave. A fix may change a total, but not move it.
+   */
+  private Set<String> functionsOf(Stage stage) {
+    Set<String> names = new HashSet<>(stage.state().placings().keySet());
+    if (!mendsTotals || stage.state().totals().size() > 1) {
+      names.addAll(stage.state().totals().keySet());
+    }
+    if (!mendsTotals) {
+      FieldTotals.keptBy(stage.logic()).forEach(it -> names.add("total " + it));
+    }
+    return names;
   }
 
   private String withItsHotKeys(String operator) {
@@ -300,20 +300,23 @@ public final class StateMeaningCheck {
     private final Code oldCode;
     private final Code newCode;
     private final boolean keys;
-    private final boolean totals;
     private final boolean fields;
+
+    /** The operators that got records in both versions. */
     private final Set<String> reached = new HashSet<>();
+
+    /** The operator's own functions that gave results in both. */
+    private final Set<String> compared = new HashSet<>();
+
     private @Nullable Plan newest;
-    private @Nullable String refusal;
+    private boolean differed;
     private @Nullable String untried;
 
-    Comparison(
-        String name, Code oldCode, Code newCode, boolean keys, boolean totals, boolean fields) {
+    Comparison(String name, Code oldCode, Code newCode, boolean keys, boolean fields) {
       this.name = name;
       this.oldCode = oldCode;
       this.newCode = newCode;
       this.keys = keys;
-      this.totals = totals;
       this.fields = fields;
     }
 
@@ -324,102 +327,118 @@ public final class StateMeaningCheck {
       try {
         DryRun before = DryRun.of("the old code", oldCode, some, keys || fields, null);
         DryRun after = DryRun.of("the new code", newCode, some, keys || fields, before);
+        recordsTried.merge(name, after.records, Long::sum);
         before.keys.keySet().stream()
             .filter(after.keys::containsKey)
             .forEach(it -> reached.add(it.consumer()));
-        refusal = totals ? changedAggregate(name, before, after) : null;
-        if (refusal == null && fields) {
-          refusal = changedField(name, before, after);
+        if (atRisk.contains(name)) {
+          compareOwn(before, after);
         }
-        if (refusal == null && keys) {
-          refusal = misdirected(before, after);
+        if (keys) {
+          compareKeys(before, after);
         }
-        return refusal == null;
+        return !differed;
       } catch (DryRun.Untried e) {
         // Neither version need be able to read what a still older one captured.
         untried = plan.equals(newest) ? e.reason : null;
         return false;
       } catch (IllegalStateException e) {
-        if (keys || totals) {
-          throw e;
-        }
+        untried = "%s: %s".formatted(e.getMessage(), e.getCause());
         return false;
       }
     }
-  }
 
-  private static @Nullable String changedField(String name, DryRun before, DryRun after)
-      throws IOException {
-    String change = before.fieldTotals.changeIn(after.fieldTotals);
-    return change == null
-        ? null
-        : refuse(
-            name,
-            "for the same items, %s, so it would add the new totals to the old. Keep it as it was"
-                .formatted(change));
-  }
+    private void found(String operator, String reason) {
+      note(reasons, operator, reason);
+      differed = true;
+    }
 
-  private @Nullable String changedAggregate(String name, DryRun before, DryRun after)
-      throws IOException {
-    for (var now : after.totals.entrySet()) {
-      List<TrialTotal> own = before.totals.getOrDefault(now.getKey(), List.of());
-      for (int i = 0; i < own.size(); i++) {
-        if (!own.get(i).differsFrom(now.getValue().get(i))) {
-          continue;
+    private void compareOwn(DryRun before, DryRun after) throws IOException {
+      for (var now : after.totals.entrySet()) {
+        List<TrialTotal> own = before.totals.getOrDefault(now.getKey(), List.of());
+        int first = firstDifference(now.getKey(), own, now.getValue());
+        String moved =
+            before.totals.entrySet().stream()
+                .filter(it -> it.getValue().equals(now.getValue()))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
+        if (first >= 0 && moved != null) {
+          found(
+              name,
+              "its %s now gives what its %s gave, so open windows would mix the two up"
+                  .formatted(now.getKey(), moved));
+        } else if (first >= 0 && !mendsTotals) {
+          found(
+              name,
+              "for the same records, its %s gave %s and now gives %s, so it would add the new totals to the old"
+                  .formatted(
+                      now.getKey(), own.get(first).print(), now.getValue().get(first).print()));
         }
-        for (var old : before.totals.entrySet()) {
-          if (now.getValue().equals(old.getValue())) {
-            return refuse(
-                name,
-                "its %s now gives what its %s gave, so open windows would mix the two up. Put them back in their order"
-                    .formatted(now.getKey(), old.getKey()));
-          }
+      }
+      for (var now : after.places.entrySet()) {
+        List<TrialTotal> own = before.places.getOrDefault(now.getKey(), List.of());
+        if (firstDifference(now.getKey(), own, now.getValue()) >= 0) {
+          found(
+              name,
+              "its %s now gives a record another place, and those that it has stored keep theirs"
+                  .formatted(now.getKey()));
         }
-        if (mendsTotals) {
-          break;
-        }
-        return refuse(
-            name,
-            "for the same records, its %s gave %s and now gives %s, so open windows would add the new totals to the old. Keep it as it was"
-                .formatted(now.getKey(), own.get(i).print(), now.getValue().get(i).print()));
+      }
+      if (fields) {
+        before.fieldTotals.changesIn(after.fieldTotals, compared).forEach(it -> found(name, it));
       }
     }
-    return null;
-  }
 
-  private @Nullable String misdirected(DryRun before, DryRun after) {
-    Set<String> keyed = atRisk.stream().map(this::withItsHotKeys).collect(Collectors.toSet());
-    Exchange key = exchange(keyed, before.keys, after.keys);
-    if (key != null) {
-      Schema schema = new Schema.Parser().parse(was.plan.operator(key.consumer).keySchema());
-      return refuse(
-          key.consumer,
-          "a record that had the key %s now has %s, so it would not find its state. Give the keys as before"
-              .formatted(print(schema, key.lost), print(schema, key.gained)));
+    /** Returns -1 if there is none. */
+    private int firstDifference(String function, List<TrialTotal> old, List<TrialTotal> now)
+        throws IOException {
+      for (int i = 0; i < old.size(); i++) {
+        if (old.get(i).canBeComparedWith(now.get(i))) {
+          compared.add(function);
+        }
+        if (old.get(i).differsFrom(now.get(i))) {
+          return i;
+        }
+      }
+      return -1;
     }
-    Exchange side = exchange(atRisk, before.sides, after.sides);
-    return side == null
-        ? null
-        : refuse(
-            side.consumer,
-            "its left and right have changed places, and the records that it holds have not. Put"
-                + " them back");
+
+    private void compareKeys(DryRun before, DryRun after) {
+      for (String consumer : atRisk.stream().map(it -> withItsHotKeys(it)).distinct().toList()) {
+        Exchange key = exchange(consumer, before.keys, after.keys);
+        if (key != null) {
+          Schema schema = StateUpgrade.parse(was.plan.operator(consumer).keySchema());
+          found(
+              consumer,
+              "a record that had the key %s now has %s, so it would not find its state"
+                  .formatted(print(schema, key.lost), print(schema, key.gained)));
+        } else if (exchange(consumer, before.sides, after.sides) != null) {
+          found(
+              consumer,
+              "its left and right have changed places, and the records that it holds have not");
+        }
+      }
+    }
   }
 
-  private record Exchange(String consumer, Bytes lost, Bytes gained) {}
+  private record Exchange(Bytes lost, Bytes gained) {}
 
   /** An event that now gives more or fewer records, and otherwise the same, is of no concern. */
   private static @Nullable Exchange exchange(
-      Set<String> atRisk,
+      String consumer,
       Map<DryRun.Sending, List<Bytes>> before,
       Map<DryRun.Sending, List<Bytes>> after) {
     for (var sent : before.entrySet()) {
+      if (!sent.getKey().consumer().equals(consumer)) {
+        continue;
+      }
       List<Bytes> old = sent.getValue();
       List<Bytes> now = after.getOrDefault(sent.getKey(), List.of());
       var lost = old.stream().filter(it -> !now.contains(it)).findFirst();
       var gained = now.stream().filter(it -> !old.contains(it)).findFirst();
-      if (atRisk.contains(sent.getKey().consumer()) && lost.isPresent() && gained.isPresent()) {
-        return new Exchange(sent.getKey().consumer(), lost.get(), gained.get());
+      if (lost.isPresent() && gained.isPresent()) {
+        return new Exchange(lost.get(), gained.get());
       }
     }
     return null;
@@ -427,10 +446,5 @@ public final class StateMeaningCheck {
 
   private static String print(Schema schema, Bytes key) {
     return SchemaJson.print(schema, new ByteReader(key.toArray()));
-  }
-
-  private static String refuse(String name, String why) {
-    return "%1$s can't carry on from its snapshot: %2$s; or start it afresh, with a new name and --drop %1$s; or, if this is meant, add --keep-state %1$s"
-        .formatted(name, why);
   }
 }

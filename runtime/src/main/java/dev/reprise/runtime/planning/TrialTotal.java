@@ -11,11 +11,15 @@ import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** What an aggregate made of some records in a {@link DryRun}. It is empty if that threw. */
+/** What an aggregate made of some records in a {@link DryRun}. It has no bytes if that threw. */
 record TrialTotal(Schema schema, Bytes bytes) {
+  boolean canBeComparedWith(TrialTotal other) {
+    return bytes.length() > 0 && other.bytes.length() > 0;
+  }
+
   /** Whether another version gave another total. Fields that only one has don't count. */
   boolean differsFrom(TrialTotal other) throws IOException {
-    if (bytes.length() == 0 || other.bytes.length() == 0) {
+    if (!canBeComparedWith(other)) {
       return false;
     }
     if (schema.equals(other.schema)) {

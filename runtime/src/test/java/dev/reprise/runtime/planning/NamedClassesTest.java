@@ -9,7 +9,6 @@ import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.List;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,38 +47,38 @@ class NamedClassesTest {
   @Test
   void aRenamedClassIsFound() throws IOException {
     assertThat(after("Refund", "Return").unfitIn(STORED))
-        .isEqualTo("the new code lacks shop.Refund");
+        .containsExactly("the new code lacks shop.Refund");
   }
 
   @Test
   void aLostConstantAndAnInheritedFieldOfAnotherTypeAreFound() throws IOException {
     assertThat(after("SMALL", "TINY").unfitIn(STORED))
-        .isEqualTo("shop.Size has lost its constant SMALL");
+        .containsExactly("shop.Size has lost its constant SMALL");
     assertThat(after("<Long>", "<String>").unfitIn(STORED))
-        .isEqualTo("the field lines of shop.Order has another type");
+        .containsExactly("the field lines of shop.Order has another type");
   }
 
   @Test
   void aClassThatIsNotStoredMayGo() throws IOException {
-    assertThat(after("Unused", "Other").unfitIn(STORED + "'shop.Unused'")).isNull();
+    assertThat(after("Unused", "Other").unfitIn(STORED + "'shop.Unused'")).isEmpty();
   }
 
   @Test
-  void fieldsMayComeAndGoAndWiden() throws IOException {
-    assertThat(after("int count; String note;", "long count; Size size;").unfitIn(STORED)).isNull();
+  void aStoredClassKeepsExactlyItsFields() throws IOException {
+    assertThat(after("int count; String note;", "long count; Size size;").unfitIn(STORED))
+        .containsExactly(
+            "the field count of shop.Order has another type, and shop.Order has lost its field"
+                + " note, and shop.Order has gained the field size");
+    assertThat(after("Refund extends Order", "Refund").unfitIn(STORED))
+        .containsExactly("the superclass of shop.Refund has another type");
   }
 
   @Test
-  void aFieldMayNotBecomeOneThatRoundsItsNumbers() throws IOException {
-    assertThat(after("int count", "double count").unfitIn(STORED)).isNull();
-    assertThat(after("int count", "float count").unfitIn(STORED))
-        .isEqualTo("the field count of shop.Order has another type");
-    for (String rounding : List.of("float", "double")) {
-      var classes =
-          new NamedClasses(jar(WAS.replace("int", "long")), jar(WAS.replace("int", rounding)));
-      assertThat(classes.unfitIn(STORED))
-          .isEqualTo("the field count of shop.Order has another type");
-    }
+  void itMayGainConstantsAndWhatIsNotStored() throws IOException {
+    assertThat(after("LARGE", "LARGE, HUGE").unfitIn(STORED)).isEmpty();
+    assertThat(
+            after("int count;", "transient int hash; static int all; int count;").unfitIn(STORED))
+        .isEmpty();
   }
 
   record Kept() implements Serializable {}
@@ -96,6 +95,6 @@ class NamedClassesTest {
     assertThat(
             new NamedClasses(jar(outer), jar(WAS))
                 .unfitIn("java.io.Serializable('" + base64 + "')[]"))
-        .isEqualTo("the new code lacks " + Kept.class.getName());
+        .containsExactly("the new code lacks " + Kept.class.getName());
   }
 }

@@ -117,6 +117,13 @@ final class PipelineOutline {
         PlanStep.concat(takes(List.of(feed)), List.of("writes " + changes)));
   }
 
+  /** Notes the user's functions that a join's rows have passed, in filters too. */
+  void addRowsOf(String join, Meaning rows) {
+    if (!functions.apply(rows.whole()).isEmpty()) {
+      bases.put(Scripted.ROWS_OF + join, basis(rows.whole(), "", false));
+    }
+  }
+
   /** Such an operator changes no row, so its state has no meaning of its own. */
   void addOrdering(String name, Place place, String work, String state) {
     describe("operator " + name, place, List.of("does   " + work, "keeps  " + state));

@@ -462,6 +462,9 @@ final class Translator implements Translation {
           inputs,
           meaning.toString(),
           updates);
+      if (step.inputs().size() > 1 || step instanceof PlanStep.Aggregate) {
+        outline.addRowsOf(name, meanings.rows(step));
+      }
       inputs =
           List.of(new PipelineOutline.Feed(name, result.updates() ? List.of(name) : List.of()));
     }

@@ -120,6 +120,47 @@ class RandomEditsTest {
     }
   }
 
+  private static final List<String> JOINS =
+      List.of(
+          "SELECT o.id, d.k, d.kind FROM orders o JOIN logs d ON d.k = o.k AND d.kind = %d",
+          "SELECT o.id, d.k, d.kind FROM orders o LEFT JOIN logs d ON d.k = o.k AND d.kind = %d",
+          "SELECT id, k, 0 FROM orders WHERE k IN (SELECT kind FROM logs WHERE kind = %d)",
+          "SELECT o.id, d.kind, d.n FROM orders o JOIN (SELECT k, kind, COUNT(*) AS n FROM logs"
+              + " GROUP BY k, kind) d ON d.k = o.k AND d.kind = %d",
+          "SELECT 7, k, 0 FROM (SELECT k FROM orders EXCEPT SELECT kind FROM logs WHERE kind ="
+              + " %d)");
+
+  /** The other side's rows were all stored before the upgrade. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anEditOfAJoinIsRefusedOrGivesLaterRowsTheNewCondition(long seed) {
+    String orders =
+        "CREATE TABLE orders (id INT, k INT) WITH ('connector' = 'filesystem', 'path'"
+            + " = 'orders', 'format' = 'json');";
+    String join = TABLES + orders + "INSERT INTO a " + JOINS.get((int) (seed % JOINS.size())) + ";";
+    int kind = new SplittableRandom(seed).nextInt(2);
+    boolean edited = seed < 2L * JOINS.size() || seed % 2 == 0;
+    SqlScript next =
+        SqlScript.of(
+            join.formatted(edited ? 1 - kind : kind)
+                + "INSERT INTO b SELECT 9, k, COUNT(ts) FROM logs GROUP BY k;");
+    String order = "{\"id\":7,\"k\":1}";
+    try (var upgraded = TestPipeline.of(SqlScript.of(join.formatted(kind)));
+        var fresh = TestPipeline.of(next)) {
+      upgraded.sendLines("logs", ROWS).run();
+      try {
+        upgraded.upgrade(next);
+      } catch (IllegalArgumentException refusal) {
+        assertThat(edited).as("only an INSERT was added: %s", refusal).isTrue();
+        return;
+      }
+      upgraded.sendLines("orders", order).finish();
+      fresh.sendLines("logs", ROWS).run().sendLines("orders", order).finish();
+      assertThat(ScriptCasesTest.folded(upgraded.lines("a")).toList())
+          .isEqualTo(ScriptCasesTest.folded(fresh.lines("a")).toList());
+    }
+  }
+
   private static SqlScript script(List<Insert> inserts) {
     return SqlScript.of(TABLES + inserts.stream().map(Insert::sql).collect(Collectors.joining()));
   }

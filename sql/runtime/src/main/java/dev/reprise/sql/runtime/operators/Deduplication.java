@@ -3,6 +3,7 @@ package dev.reprise.sql.runtime.operators;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
@@ -56,7 +57,7 @@ public final class Deduplication {
           .renewedIf((it, state) -> it.equals(requireNonNullElse(state.get(kept).first(), it)))
           .showing((_, state, out) -> state.get(kept).forEach(out::emit));
     }
-    return keys.process(name, Boolean.class);
+    return Described.as("a first record").behind(keys.process(name, Boolean.class));
   }
 
   /**
@@ -91,9 +92,13 @@ public final class Deduplication {
             state.get(waiting).add(record);
           }
         };
-    return new ExpiringKeys<>(Incoming.plain(records.keeping(waiting)), results, ttl, hold)
-        .onTimer((_, state, out) -> Weights.emit(out, state.get(waiting).removeFirst()))
-        .process(name, Long.class);
+    Flow<D> earliest =
+        new ExpiringKeys<>(Incoming.plain(records.keeping(waiting)), results, ttl, hold)
+            .onTimer((_, state, out) -> Weights.emit(out, state.get(waiting).removeFirst()))
+            .process(name, Long.class);
+    return Described.as("an earliest record")
+        .<T>placing("time function", it -> Long.toString(timeMillis.applyAsLong(it)))
+        .behind(earliest);
   }
 
   /**
@@ -141,11 +146,16 @@ public final class Deduplication {
             state.set(record);
           }
         };
-    return new ExpiringKeys<>(records, results, ttl, compare)
-        .renewedIf((record, state) -> record.equals(state.get()))
-        .showing((_, state, out) ->
-            Weights.emit(out, result.of(requireNonNull(state.get()), RowKind.INSERT)))
-        .process(name, type);
+    Flow<D> changes =
+        new ExpiringKeys<>(records, results, ttl, compare)
+            .renewedIf((record, state) -> record.equals(state.get()))
+            .showing((_, state, out) ->
+                Weights.emit(out, result.of(requireNonNull(state.get()), RowKind.INSERT)))
+            .process(name, type);
+    var best =
+        new Aggregate<>(
+            type, records.row(), (kept, next) -> replaces.test(next, kept) ? next : kept);
+    return Described.as("a best record").total("choice of the best", best).behind(changes);
   }
 
   /** A pipeline's own functions may change their records. A script's rows need no copies. */

@@ -53,7 +53,15 @@ public final class TemporalJoins {
       String name,
       Class<O> resultType,
       Result<L, R, O> result) {
-    return asOf(records, versions, new Timing(0, false), name, resultType, result);
+    return Described.as("a temporal join")
+        .<Either<L, R>>placing(
+            "time function",
+            either ->
+                switch (either) {
+                  case Either.Left<L, R>(L it) -> "left " + records.timeMillis().applyAsLong(it);
+                  case Either.Right<L, R>(R it) -> "right " + versions.timeMillis().applyAsLong(it);
+                })
+        .behind(asOf(records, versions, new Timing(0, false), name, resultType, result));
   }
 
   /** A temporal join with a script's own {@link Timing}. */

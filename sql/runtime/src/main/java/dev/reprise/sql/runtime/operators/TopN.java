@@ -15,6 +15,7 @@ import dev.reprise.sql.runtime.Sorting;
 import dev.reprise.sql.runtime.Weighted;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -143,22 +144,26 @@ public record TopN<T>(
       Result<T, O> result) {
     StateField<SortedMapState<byte[], T>> field = field();
     Watcher<T, O> nobody = (_, _, _, _, _, _) -> {};
-    return records
-        .keeping(field)
-        .process(
-            name,
-            Cutoff.class,
-            resultType,
-            (record, state, out) -> {
-              if (WindowAggregates.wakesOnTime(state, closesAt.applyAsLong(record))) {
-                apply(record, state, field, nobody, out);
-              }
-            },
-            (_, state, out) -> {
-              emitTop(state.get(field), result, out);
-              state.get(field).clear();
-              state.remove();
-            });
+    Flow<O> results =
+        records
+            .keeping(field)
+            .process(
+                name,
+                Cutoff.class,
+                resultType,
+                (record, state, out) -> {
+                  if (WindowAggregates.wakesOnTime(state, closesAt.applyAsLong(record))) {
+                    apply(record, state, field, nobody, out);
+                  }
+                },
+                (_, state, out) -> {
+                  emitTop(state.get(field), result, out);
+                  state.get(field).clear();
+                  state.remove();
+                });
+    return described(" at a close")
+        .<T>placing("order", it -> placeInWords(it) + " at " + closesAt.applyAsLong(it))
+        .behind(results);
   }
 
   @FunctionalInterface
@@ -192,11 +197,23 @@ public record TopN<T>(
     StateField<SortedMapState<byte[], T>> field = field();
     KeyedFlow.OnRecord<T, Cutoff, O> take =
         (record, state, out) -> apply(record, state, field, watcher, out);
-    return new ExpiringKeys<>(records, results, ttl, take)
-        .keeping(List.of(field))
-        .renewedIf((record, state) -> placeOf(record, state.get(field)) != null)
-        .showing((_, state, out) -> emitTop(state.get(field), result, out))
-        .process(name, Cutoff.class);
+    Flow<D> changes =
+        new ExpiringKeys<>(records, results, ttl, take)
+            .keeping(List.of(field))
+            .renewedIf((record, state) -> placeOf(record, state.get(field)) != null)
+            .showing((_, state, out) -> emitTop(state.get(field), result, out))
+            .process(name, Cutoff.class);
+    return described("")
+        .<I>placing("order", it -> placeInWords(records.row().apply(it)))
+        .behind(changes);
+  }
+
+  private Described described(String when) {
+    return Described.as("a top " + limit + when + (laterWinsTies ? " whose later ties win" : ""));
+  }
+
+  private String placeInWords(T record) {
+    return HexFormat.of().formatHex(sorting.keyOf(record).toBytes());
   }
 
   private <O> void emitTop(SortedMapState<byte[], T> rows, Result<T, O> result, Emitter<O> out) {
