@@ -8,6 +8,13 @@ import java.util.stream.Stream;
  * it. A library's <i>edition</i> rises with each release that has such fixes.
  */
 enum LibraryFix {
+  MAP_KEYS(Library.FLINK, 2, "a MapState whose keys are objects or arrays keeps just its entries"),
+  WHOLE_VALUES(
+      Library.FLINK,
+      2,
+      "state keeps what its own serializer writes, and a list that would lose its class is"
+          + " refused"),
+  HOSTED_MEANINGS(Library.FLINK, 2, "an upgrade compares windows, aggregates and types of state"),
   SQL_OF_0_7(Library.SQL, 2, "those of release 0.7.0, which its changelog lists"),
   EARLIER_ROWS_ARE_DELETED(
       Library.SQL,

@@ -53,7 +53,9 @@ record BroadcastSide<B>(FlinkStream<B> stream, boolean emits) {
                   }
                 });
     Broadcast<String, SharedMaps.Version> table =
-        changes
+        shared
+            .meaning()
+            .describe(changes)
             .only(Change.class)
             .map(SharedMaps.Version.class, Change::version)
             .keyBy(_ -> KEY)

@@ -2,6 +2,7 @@ package dev.reprise.flink;
 
 import dev.reprise.api.Flow;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.apache.flink.api.common.functions.FilterFunction;
 import org.apache.flink.api.common.functions.FlatMapFunction;
 import org.apache.flink.api.common.functions.MapFunction;
@@ -14,6 +15,7 @@ import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.streaming.api.functions.ProcessFunction;
 import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands for Flink's {@code KeyedStream}. Each function becomes an operator, whose name does what
@@ -72,14 +74,20 @@ public final class FlinkKeyedStream<K, T> {
     KeyedCall<K, T> call =
         keeping(descriptor).storing(descriptor.getName(), type).input.open(function, type);
     var total = (ValueState<T>) call.states.find(descriptor);
+    BiFunction<@Nullable T, T, T> add =
+        (earlier, record) ->
+            earlier == null ? record : UserCode.get(() -> function.reduce(earlier, record));
     KeyedInput.OnRecord<T> onRecord =
         record -> {
-          T earlier = total.value();
-          total.update(earlier == null ? record : function.reduce(earlier, record));
+          total.update(add.apply(total.value(), record));
           call.collect(total.value());
         };
     Flow<T> totals = input.add(name, call, type.carried(), List.of(), onRecord, () -> {});
-    return new FlinkStream<>(input.job(), type, totals, input.timing().behindOperator());
+    StoredForm<T> form = input.job().formOf(type);
+    Meaning meaning =
+        it -> it.all().total("aggregate", WindowFold.trial(form, add, input.unwrap()));
+    return new FlinkStream<>(
+        input.job(), type, meaning.describe(totals), input.timing().behindOperator());
   }
 
   public <R> FlinkStream<R> process(

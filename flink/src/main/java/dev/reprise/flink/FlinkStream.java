@@ -177,14 +177,15 @@ public final class FlinkStream<T> {
     var sent =
         (KeylessProcess<Object>)
             (type.isText ? records().map(form.stored(), form::send) : records());
-    return sent.process(
-        name,
-        Object.class,
-        (stored, state, out) -> {
-          call.begin(state, timing);
-          call.run(out, () -> onRecord.handle(form.receive(stored)));
-        },
-        tables);
+    return Meaning.NONE.describe(
+        sent.process(
+            name,
+            Object.class,
+            (stored, state, out) -> {
+              call.begin(state, timing);
+              call.run(out, () -> onRecord.handle(form.receive(stored)));
+            },
+            tables));
   }
 
   /** What the process or window function that made this stream gave to a tag. */

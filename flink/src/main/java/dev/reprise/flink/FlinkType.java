@@ -73,6 +73,11 @@ public class FlinkType<T> {
     return type;
   }
 
+  /** What an upgrade compares and shows. */
+  final String name() {
+    return given != null ? "that of " + Meaning.nameOf(given) : shape.name();
+  }
+
   /** The serializer of its whole values, if the job has had a say in that. */
   final @Nullable OwnSerializer ownSerializer() {
     if (given != null) {

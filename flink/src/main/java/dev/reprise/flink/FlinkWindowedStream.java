@@ -1,5 +1,6 @@
 package dev.reprise.flink;
 
+import dev.reprise.api.Flow;
 import java.time.Duration;
 import org.apache.flink.api.common.functions.AggregateFunction;
 import org.apache.flink.api.common.functions.ReduceFunction;
@@ -118,10 +119,11 @@ public final class FlinkWindowedStream<K, T> {
       ProcessWindowFunction<V, R, K, TimeWindow> function) {
     KeyedCall<K, R> call = input.open(own, resultType);
     var windows = new HostedWindows<>(call, rules, fold, function);
-    return FlinkStream.ofMixed(
-        call,
-        input.add(name, call, Object.class, windows.fields(), windows::onRecord, windows::onTimer),
-        input.timing().behindOperator());
+    Flow<Object> results =
+        input.add(name, call, Object.class, windows.fields(), windows::onRecord, windows::onTimer);
+    rules.meaning(input.unwrap()).describe(results);
+    fold.meaning(input.unwrap()).describe(results);
+    return FlinkStream.ofMixed(call, results, input.timing().behindOperator());
   }
 
   private static <K, V> ProcessWindowFunction<V, V, K, TimeWindow> passing() {

@@ -5,11 +5,15 @@ import dev.reprise.api.StateField;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.apache.flink.api.common.state.AggregatingStateDescriptor;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.MapStateDescriptor;
+import org.apache.flink.api.common.state.ReducingStateDescriptor;
 import org.apache.flink.api.common.state.State;
 import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.state.StateTtlConfig;
@@ -103,6 +107,26 @@ final class HostedStates {
     var value = new HostedValue<>(call, values, field, form, lifetime);
     all.add(value);
     return new Known(descriptor, SingleValueStates.viewOf(descriptor, value), value, lifetime);
+  }
+
+  /** A time to live may change, since what is stored is the time of writing. */
+  void tell(Meaning.Settings settings) {
+    byName.forEach((name, known) -> {
+      BiConsumer<String, Object> set =
+          (setting, value) -> settings.all().setting("state " + name, setting, value);
+      set.accept("kind", known.descriptor.getType().name().toLowerCase(Locale.ROOT));
+      set.accept("time to live", known.lifetime == null ? "none" : "set");
+      List<FlinkType<?>> types = declared.typesOf(known.descriptor);
+      call.job.formOf(types.getLast()).nameIn(type -> set.accept("type", type));
+      if (types.size() > 1) {
+        call.job.formOf(types.getFirst()).nameIn(type -> set.accept("type of keys", type));
+      }
+      if (known.descriptor instanceof ReducingStateDescriptor<?> it) {
+        set.accept("function", Meaning.nameOf(it.getReduceFunction()));
+      } else if (known.descriptor instanceof AggregatingStateDescriptor<?, ?, ?> it) {
+        set.accept("function", Meaning.nameOf(it.getAggregateFunction()));
+      }
+    });
   }
 
   List<StateField<?>> fields() {

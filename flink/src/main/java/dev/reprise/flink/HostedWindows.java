@@ -79,13 +79,7 @@ final class HostedWindows<K, T, A, V, R> {
         byEvents
             ? StateField.timers("flink_window_ends", Due.class)
             : StateField.clockTimers("flink_clock_window_ends", Due.class);
-    this.clock =
-        new WindowAssigner.WindowAssignerContext() {
-          @Override
-          public long getCurrentProcessingTime() {
-            return call.currentProcessingTime();
-          }
-        };
+    this.clock = WindowRules.clock(call::currentProcessingTime);
   }
 
   List<StateField<?>> fields() {

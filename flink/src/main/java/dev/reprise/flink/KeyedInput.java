@@ -116,17 +116,23 @@ record KeyedInput<K, T>(
                     onTimer.run();
                   }
                 });
-    return flow.keeping(all)
-        .process(
-            name,
-            call.states.valueType(),
-            results,
-            (carried, state, out) -> {
-              T record = unwrap.apply(carried);
-              call.run(key.apply(record), state, out, () -> onRecord.handle(record));
-            },
-            Stream.of(all).anyMatch(StateField.OfTimers.class::isInstance)
-                ? timed
-                : KeyedFlow.OnTimer.none());
+    Meaning meaning =
+        settings -> {
+          keyType.nameIn(type -> settings.all().setting("type of keys", type));
+          call.states.tell(settings);
+        };
+    return meaning.describe(
+        flow.keeping(all)
+            .process(
+                name,
+                call.states.valueType(),
+                results,
+                (carried, state, out) -> {
+                  T record = unwrap.apply(carried);
+                  call.run(key.apply(record), state, out, () -> onRecord.handle(record));
+                },
+                Stream.of(all).anyMatch(StateField.OfTimers.class::isInstance)
+                    ? timed
+                    : KeyedFlow.OnTimer.none()));
   }
 }

@@ -26,13 +26,29 @@ final class SharedMaps {
   private record Forms<K, V>(StoredForm<K> keys, StoredForm<V> values) {}
 
   private final FlinkJob job;
+  private final Object function;
   private final Map<String, Forms<?, ?>> forms = new HashMap<>();
   private final Map<String, View<?, ?>> changing = new TreeMap<>();
   private Version before = Version.EMPTY;
   private Supplier<Version> table = () -> Version.EMPTY;
 
-  SharedMaps(FlinkJob job) {
+  SharedMaps(FlinkJob job, Object function) {
+    this.function = function;
     this.job = job;
+  }
+
+  /** A function names a state only as it uses it, so this has those that it keeps in fields. */
+  Meaning meaning() {
+    return settings -> {
+      for (MapStateDescriptor<?, ?> each : FunctionClass.mapsOf(function)) {
+        String part = "broadcast state " + each.getName();
+        List<FlinkType<?>> types = DeclaredStates.described(each);
+        settings
+            .all()
+            .setting(part, "type of keys", types.getFirst().name())
+            .setting(part, "type", types.getLast().name());
+      }
+    };
   }
 
   void readFrom(Supplier<Version> latest) {

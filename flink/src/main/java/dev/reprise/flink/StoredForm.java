@@ -2,6 +2,7 @@ package dev.reprise.flink;
 
 import dev.reprise.api.internal.GeneratedTypes;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** How one job turns a type's values into what it sends to other operators or keeps in state. */
@@ -33,6 +34,13 @@ final class StoredForm<T> {
 
   FlinkType<T> type() {
     return type;
+  }
+
+  /** Gives its name if it is stored as text, of which the schema says nothing. */
+  void nameIn(Consumer<String> setting) {
+    if (type.isText) {
+      setting.accept(type.name());
+    }
   }
 
   TypeShape shape() {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -104,6 +105,15 @@ record TypeShape(Class<?> raw, List<TypeShape> arguments) implements GeneratedTy
   /** One of Flink's own, and not a job's subclass of one. */
   private static boolean isTuple(Class<?> type) {
     return type.getSuperclass() == Tuple.class;
+  }
+
+  /** As it is written in Java. */
+  String name() {
+    return arguments.isEmpty()
+        ? raw.getTypeName()
+        : arguments.stream()
+            .map(TypeShape::name)
+            .collect(Collectors.joining(", ", raw.getTypeName() + "<", ">"));
   }
 
   /** Whether nothing can change one of its values. */

@@ -1,14 +1,10 @@
 package dev.reprise.flink;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.PoolEntry;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Refuses a function whose own class calls a method that is not hosted, before any event reaches
@@ -29,7 +25,11 @@ final class UnhostedCalls {
       new ClassValue<>() {
         @Override
         protected Set<String> computeValue(Class<?> type) {
-          return UserCode.get(() -> calledBy(type));
+          return FunctionClass.membersUsedBy(type).stream()
+              .filter(
+                  it -> it.owner().asInternalName().startsWith("org/apache/flink/streaming/api/"))
+              .map(it -> it.name().stringValue())
+              .collect(Collectors.toCollection(TreeSet::new));
         }
       };
 
@@ -52,24 +52,5 @@ final class UnhostedCalls {
 
   static IllegalArgumentException refusal(String method) {
     return NotHosted.because(method, Objects.requireNonNull(REMEDIES.get(method)));
-  }
-
-  private static Set<String> calledBy(Class<?> type) throws IOException {
-    Set<String> called = new TreeSet<>();
-    if (ClassLayout.isJdks(type) || type.isHidden()) {
-      return called;
-    }
-    try (InputStream in =
-        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-      if (in != null) {
-        for (PoolEntry entry : ClassFile.of().parse(in.readAllBytes()).constantPool()) {
-          if (entry instanceof MemberRefEntry member
-              && member.owner().asInternalName().startsWith("org/apache/flink/streaming/api/")) {
-            called.add(member.name().stringValue());
-          }
-        }
-      }
-    }
-    return called;
   }
 }

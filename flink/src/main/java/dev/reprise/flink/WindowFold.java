@@ -1,5 +1,8 @@
 package dev.reprise.flink;
 
+import dev.reprise.api.Aggregate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -43,5 +46,35 @@ record WindowFold<T, A, V>(
             function.add(record, total == null ? function.createAccumulator() : total),
         function::merge,
         function::getResult);
+  }
+
+  /**
+   * @param unwrap gives the record that the operator's input carries
+   */
+  Meaning meaning(Function<Object, T> unwrap) {
+    return settings -> {
+      settings.all().setting("contents", merge == null ? "records" : "totals");
+      type.nameIn(name -> settings.all().setting("type of contents", name));
+      if (merge != null) {
+        settings.all().total("aggregate", trial(type, add, unwrap));
+      }
+    };
+  }
+
+  /**
+   * A fold for an upgrade to try on two records. Only sessions need be able to merge, so this adds
+   * the record that it was last given in place of merging that one's total.
+   */
+  static <T, A> Aggregate<Object, Object> trial(
+      StoredForm<A> type, BiFunction<@Nullable A, T, A> add, Function<Object, T> unwrap) {
+    List<T> last = new ArrayList<>();
+    return new Aggregate<>(
+        type.stored(),
+        carried -> {
+          last.clear();
+          last.add(unwrap.apply(carried));
+          return type.store(add.apply(null, unwrap.apply(carried)));
+        },
+        (earlier, _) -> type.store(add.apply(type.load(earlier), last.getFirst())));
   }
 }

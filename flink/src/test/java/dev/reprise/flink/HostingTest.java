@@ -163,11 +163,14 @@ class HostingTest {
     try (var test =
         hosting(in -> keyed(in).flatMap("op", TEXT, new Remember(StateTtlConfig.DISABLED)))) {
       test.send("in", "a", "b").run().advanceClock(ofSeconds(60));
-      test.upgrade(
-          wired(in ->
-              keyed(in)
-                  .flatMap(
-                      "op", TEXT, new Remember(StateTtlConfig.newBuilder(ofSeconds(10)).build()))));
+      test.keepState("op")
+          .upgrade(
+              wired(in ->
+                  keyed(in)
+                      .flatMap(
+                          "op",
+                          TEXT,
+                          new Remember(StateTtlConfig.newBuilder(ofSeconds(10)).build()))));
       test.send("in", "?").run().advanceClock(ofSeconds(10));
       assertThat(test.send("in", "?").finish().lines("out"))
           .containsExactly("b [a, b] [a, b]", "null [] []");

@@ -23,7 +23,8 @@ public final class StateDescription implements StateSettings {
   private static final String WHOLE = "";
 
   /** The packages whose functions have settings that only they know. */
-  private static final List<String> LIBRARIES = List.of("dev.reprise.sql.runtime.");
+  private static final List<String> LIBRARIES =
+      List.of("dev.reprise.flink.", "dev.reprise.sql.runtime.");
 
   private final Logic logic;
   private final Map<String, Map<String, String>> parts = new TreeMap<>();
