@@ -6,6 +6,8 @@ import dev.reprise.protocol.Capacity;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
+import dev.reprise.store.manifest.FeatureLevel;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.Scaling;
@@ -377,7 +379,10 @@ class AdaptingTest {
   void aJoinDuringARollWaitsAWhileForCompiledCodeOnlyIfThatKeepsOutputFresh(
       double cores, long compileMillis, long joinMillis) {
     var world = new World(1, 0, 0);
-    var _ = new Rollout(world, 3);
+    world.releaseAt = _ -> new FeatureLevel.Supported(5, Gate.MOVES.level() - 1);
+    for (int i = 0; i < 3; i++) {
+      world.addNode();
+    }
     rig = new Rig(world);
     start(4, cores);
     world.addNode().compileMillis = compileMillis;
