@@ -34,7 +34,9 @@ import java.util.stream.Stream;
  * </ol>
  *
  * <p>The rules ignore a write that <em>hangs</em>: no commit waits for it, it is late, and later
- * writes have overtaken it. What holds it up is its own connection, and not the link.
+ * writes have overtaken it. What holds it up is its own connection, and not the link. They also
+ * ignore a commit that is <em>stuck</em>: it has waited twice as long as makes it late since any of
+ * the node's writes was slow, so what holds it up is not the link either.
  *
  * <p>It has no threads and does no I/O. Times are in seconds. Not thread-safe.
  */
@@ -81,6 +83,9 @@ final class UploadSchedule {
     /** When the node's large writes of state were last seen to outlast its patience. */
     private double crowdedAt = Double.NEGATIVE_INFINITY;
 
+    /** Its last barrier, or when any write was last seen to outlast its patience. */
+    private double linkSuspectedAt;
+
     private Epochs(double length) {
       this.length = length;
     }
@@ -95,7 +100,7 @@ final class UploadSchedule {
       double now = clock.getAsDouble();
       bytesASecond = bytesInEpoch / Math.max(length, now - barrierAt);
       bytesInEpoch = 0;
-      barrierAt = now;
+      barrierAt = linkSuspectedAt = now;
       committing = true;
       protectEpochs();
     }
@@ -143,7 +148,12 @@ final class UploadSchedule {
 
     /** Other nodes' state shares the link, and is probably as slow as this one's has been. */
     private boolean needsTheLink() {
-      return committing && barrierAt - crowdedAt < length;
+      return mayWaitForTheLink() && barrierAt - crowdedAt < length;
+    }
+
+    /** Whether it has a commit under way that is not stuck. */
+    private boolean mayWaitForTheLink() {
+      return committing && clock.getAsDouble() - linkSuspectedAt <= 2 * (usualCommit + patience());
     }
 
     private double patience() {
@@ -289,7 +299,8 @@ final class UploadSchedule {
     paused |= budget.isStuck();
     if (paused || isLate(startedAt)) {
       budget.forfeit(write.bytes());
-    } else if (landed && pipelines.stream().noneMatch(it -> it.foundLate)) {
+    } else if (landed
+        && pipelines.stream().noneMatch(it -> it.foundLate && it.mayWaitForTheLink())) {
       double commit =
           pipelines.stream().mapToDouble(it -> it.usualCommit).filter(it -> it > 0).min().orElse(0);
       budget.landed(write.bytes(), startedAt, busyAt, !logs.waiting.isEmpty(), commit);
@@ -324,6 +335,10 @@ final class UploadSchedule {
     for (Epochs epochs : pipelines) {
       if (isStateLarge() && lane(CHECKPOINT).hasRunFor(epochs.patience(), now)) {
         epochs.crowdedAt = now;
+      }
+      if (epochs.committing
+          && lanes.values().stream().anyMatch(it -> it.hasRunFor(epochs.patience(), now))) {
+        epochs.linkSuspectedAt = now;
       }
       if (epochs.committing && epochs.isLate(epochs.barrierAt)) {
         if (!epochs.foundLate) {
@@ -370,7 +385,7 @@ final class UploadSchedule {
   }
 
   private boolean isCommitting() {
-    return pipelines.stream().anyMatch(it -> it.committing);
+    return pipelines.stream().anyMatch(Epochs::mayWaitForTheLink);
   }
 
   private boolean isLate(double since) {

@@ -142,6 +142,11 @@ final class SimulatedLink {
     neighbours.forEach(UploadSchedule.Epochs::committed);
   }
 
+  /** Gives each node another pipeline, whose tasks block at a barrier and never pass it. */
+  void addBlockedNeighbour() {
+    nodes.forEach(node -> node.schedule.open(epoch).barrier());
+  }
+
   /** Ends the tasks, as a node does before it stops. */
   void stopTasks() {
     idle = true;

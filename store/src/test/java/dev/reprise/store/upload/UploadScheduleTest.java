@@ -122,6 +122,25 @@ class UploadScheduleTest {
     assertThat(link.logsBehind()).isLessThan(2 * EPOCH);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1e6, 1.5e6, false", "1e4, 1.5e6, false", "1e4, 3e8, false", "1e4, 1.5e6, true"})
+  void aNeighbourThatIsStuckAtABarrierDoesNotKeepLogsFromTheStore(
+      double stateBytesASecond, double logBytesASecond, boolean inputEnds) {
+    var link = link(1, logBytesASecond, 0.03);
+    link.stateBytesASecond = stateBytesASecond;
+    link.run(10);
+    link.addBlockedNeighbour();
+    link.run(5);
+    link.bytesASecond = 1_000;
+    link.run(6);
+
+    link.bytesASecond = 1e9;
+    link.idle = inputEnds;
+    link.run(60);
+
+    assertThat(link.logsBehind()).isLessThan(EPOCH);
+  }
+
   @Test
   void commitsThatWaitBehindAnotherSlowWriteAreNotLate() {
     var link = link(1, 750_000, 1.1);
