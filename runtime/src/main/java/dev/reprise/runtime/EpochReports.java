@@ -3,7 +3,6 @@ package dev.reprise.runtime;
 import dev.reprise.capture.recorder.Recording;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Uploads;
 import java.util.ArrayList;
@@ -130,8 +129,7 @@ final class EpochReports {
 
   /** Says that a task has something for the epoch to commit. */
   synchronized void active(long epoch) {
-    if (epoch > lastActiveEpoch
-        && owner.assignment.submission().epochMillis() == Submission.BY_WORK) {
+    if (epoch > lastActiveEpoch) {
       lastActiveEpoch = epoch;
       owner.report(new Report.Active(epoch));
     }

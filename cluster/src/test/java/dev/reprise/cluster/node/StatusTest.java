@@ -57,6 +57,19 @@ class StatusTest {
   }
 
   @Test
+  void outputThatCannotBePublishedAgesThoughEpochsHaveAFixedLength() throws Exception {
+    try (var cluster = new TestCluster(dir, 1)) {
+      Path in = follow(cluster, "");
+      eventually(() -> cluster.client.status("words").published() > 0);
+      Files.move(dir.resolve("out"), dir.resolve("moved"));
+      Files.createFile(dir.resolve("out"));
+      Files.writeString(in.resolve("b"), "{\"word\":\"b\"}\n");
+
+      eventually(() -> cluster.client.status("words").freshness().ageMillis() > 1_000);
+    }
+  }
+
+  @Test
   void noNodeIsNamedWhileNoTaskRuns() throws Exception {
     try (var cluster = new TestCluster(dir, 1)) {
       follow(cluster, "");
