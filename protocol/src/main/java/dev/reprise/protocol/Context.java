@@ -40,6 +40,7 @@ public final class Context {
   private boolean stopping;
   private boolean recordsWaitElsewhere;
   private long recordsWaitUntil;
+  private long mostCaptureBytes;
   private long tickedAt;
   private long tickedAtMonotonic;
   private long storeAnsweredAt;
@@ -118,9 +119,15 @@ public final class Context {
     return storeFullElsewhere || env.storeFull();
   }
 
-  public void newsOfTheStore(boolean full, boolean recordsWait) {
+  public void newsOfTheStore(boolean full, boolean recordsWait, long mostCaptureBytes) {
     storeFullElsewhere = full;
     recordsWaitElsewhere = recordsWait;
+    this.mostCaptureBytes = mostCaptureBytes;
+  }
+
+  /** The most that any pipeline could give up to a full store, as the controller last said. */
+  public long mostCaptureBytes() {
+    return mostCaptureBytes;
   }
 
   /** Notes that a pipeline which is led here is late with a commit while the store is full. */

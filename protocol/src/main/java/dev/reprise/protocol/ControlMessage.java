@@ -40,6 +40,7 @@ public sealed interface ControlMessage {
    * @param demands of those that it leads and that have not ended
    * @param recordsWait whether one of those is late with a commit while the store is full
    * @param newestLevel the highest feature level that its release supports
+   * @param captureBytes what each of those that it leads could give up; null from release 0.7.0
    */
   record Heartbeat(
       long term,
@@ -54,7 +55,8 @@ public sealed interface ControlMessage {
       boolean storeFull,
       boolean recordsWait,
       long storeSilentMillis,
-      int newestLevel)
+      int newestLevel,
+      @Nullable Map<String, Long> captureBytes)
       implements ControlMessage {}
 
   /**
@@ -73,6 +75,7 @@ public sealed interface ControlMessage {
    * @param drop the pipelines that have a later leader, and its fence; or that rest
    * @param checkup the round for which to take one, or 0
    * @param level the term's feature level
+   * @param mostCaptureBytes the most that any pipeline could give up; 0 from release 0.7.0
    */
   record Orders(
       long term,
@@ -83,7 +86,8 @@ public sealed interface ControlMessage {
       long checkup,
       boolean storeFull,
       boolean recordsWait,
-      int level)
+      int level,
+      long mostCaptureBytes)
       implements ControlMessage {}
 
   /**

@@ -264,6 +264,7 @@ public final class ControlPlane {
     Map<String, Fence> deposed = new TreeMap<>();
     Map<String, Rest> resting = new TreeMap<>();
     Map<String, Demand> demands = new TreeMap<>();
+    Map<String, Long> captureBytes = new TreeMap<>();
     leaders.forEach((name, leader) -> {
       Demand demand = leader.demand();
       if (demand != null) {
@@ -276,6 +277,7 @@ public final class ControlPlane {
         }
       } else if (leader.inOffice() || leader.stopped()) {
         (leader.stopped() ? deposed : leading).put(name, leader.fence());
+        captureBytes.put(name, leader.evictableBytes());
       }
     });
     context.env.send(
@@ -293,14 +295,15 @@ public final class ControlPlane {
             context.env.storeFull(),
             context.ownRecordsWait(),
             context.storeSilentMillis(),
-            context.level.supported().newest()));
+            context.level.supported().newest(),
+            captureBytes));
   }
 
   private void obey(Member from, Orders orders) {
     if (!joining.done() || !election.heard(from, orders.term(), orders.level())) {
       return;
     }
-    context.newsOfTheStore(orders.storeFull(), orders.recordsWait());
+    context.newsOfTheStore(orders.storeFull(), orders.recordsWait(), orders.mostCaptureBytes());
     Roster.Change change = orders.roster();
     if (change != null && (change.base() == 0 || change.base() == context.roster().version())) {
       context.roster(change.applyTo(change.base() == 0 ? Roster.NONE : context.roster()));

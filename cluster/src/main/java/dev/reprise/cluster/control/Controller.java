@@ -101,6 +101,7 @@ final class Controller {
   private final Rosters rosters;
   private final NodeHealth health;
   private final Balancer balancer = new Balancer();
+  private final CaptureAccount account;
   private long joinedAt;
   private long balancedAt;
 
@@ -131,6 +132,7 @@ final class Controller {
     detector = new FailureDetector(context);
     electedAt = context.now();
     joinedAt = electedAt;
+    account = new CaptureAccount(electedAt);
     rosters = new Rosters(term, context.roster());
     health = new NodeHealth(term, context.roster().sick(), context.patience);
     awaited = new LinkedHashSet<>(context.roster().members());
@@ -260,6 +262,7 @@ final class Controller {
       discover();
     }
     if (ready()) {
+      account.tick(context.now(), context.now() < recordsWaitUntil);
       health.tick(context.now()).stream()
           .map(member -> Objects.requireNonNull(nodes.get(member)))
           .forEach(node -> context.env.send(node.member, orders(node.member, node.last)));
@@ -360,6 +363,8 @@ final class Controller {
           }
           if (node.appointed.containsKey(pipeline)) {
             balancer.reported(pipeline, beat.demands().get(pipeline));
+            Map<String, Long> bytes = beat.captureBytes();
+            account.reported(pipeline, bytes == null ? 0 : bytes.getOrDefault(pipeline, 0L));
           }
         });
     beat.resting()
@@ -370,6 +375,7 @@ final class Controller {
             balancer.reported(pipeline, null);
             vacant.remove(pipeline);
             resting.put(pipeline, rest);
+            account.reported(pipeline, rest.status().captureBytes());
           }
         });
     beat.deposed()
@@ -499,6 +505,7 @@ final class Controller {
   private void add(String pipeline) {
     if (!pipelines.containsKey(pipeline)) {
       appoint(pipeline, null, Fence.NONE);
+      account.reported(pipeline, CaptureAccount.UNKNOWN);
     }
   }
 
@@ -518,7 +525,8 @@ final class Controller {
         0,
         context.now() < storeFullUntil,
         context.now() < recordsWaitUntil,
-        level);
+        level,
+        account.most());
   }
 
   private Orders orders(Member member, Heartbeat beat) {
@@ -549,7 +557,8 @@ final class Controller {
         health.round(member),
         context.now() < storeFullUntil,
         context.now() < recordsWaitUntil,
-        level);
+        level,
+        account.most());
   }
 
   private Advice advice(Set<String> led) {

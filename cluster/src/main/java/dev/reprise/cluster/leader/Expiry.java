@@ -8,6 +8,7 @@ import dev.reprise.store.manifest.History;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Chooses the epochs to expire: oldest first, and never one that is held or still pending. */
 final class Expiry {
@@ -56,6 +57,15 @@ final class Expiry {
   /** An upper bound on what would be deleted if every capture expired. */
   static long captureBytes(History history) {
     return history.epochTable().captureBytes();
+  }
+
+  /** How much of {@link #captureBytes} is kept by holds. */
+  static long heldBytes(History history, long now) {
+    List<Epoch> epochs = history.holds().isEmpty() ? List.of() : history.epochs();
+    return IntStream.range(0, epochs.size())
+        .filter(i -> epochs.get(i).status() == Status.LISTED && held(history, epochs.get(i), now))
+        .mapToLong(i -> bytesKept(epochs, i))
+        .sum();
   }
 
   /** A capture's logs and output, and the runs that no later capture or the newest snapshot has. */

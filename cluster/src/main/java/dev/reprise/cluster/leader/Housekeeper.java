@@ -117,9 +117,10 @@ final class Housekeeper {
     // One round of eviction must be swept, and have had time to help, before the next.
     boolean due =
         full() && evictionsSwept(base) && sweeper.millisSinceEviction() >= FULL_ECHO_MILLIS;
-    boolean allowed = due && brake.allows(base, context.now());
-    boolean makeRoom = allowed || (due && context.recordsWait() && Expiry.captureBytes(base) > 0);
-    braked = due && !makeRoom;
+    long share = due ? shareOfRound(base) : 0;
+    boolean allowed = share > 0 && brake.allows(base, context.now());
+    boolean makeRoom = allowed || (share > 0 && context.recordsWait());
+    braked = due && !makeRoom && (share > 0 || context.recordsWait());
     long patience = base.ended() ? Math.clamp(retention.millis() / 100, 1_000, 60_000) : 60_000;
     if (!writing && !makeRoom && context.now() - Math.max(wroteAt, consideredAt) < patience) {
       return;
@@ -131,7 +132,7 @@ final class Housekeeper {
     long bytes = Expiry.captureBytes(draft.history());
     if (makeRoom || bytes > retention.budgetBytes()) {
       long round = context.recordsWait() ? Expiry.afterEviction(bytes) : brake.afterRound(bytes);
-      long target = makeRoom ? round : retention.budgetBytes() / 10 * 9;
+      long target = makeRoom ? Math.max(round, bytes - share) : retention.budgetBytes() / 10 * 9;
       Expiry.downTo(draft.history(), now, target).forEach(draft::add);
     }
     List<Long> collected = sweeper.unrecorded(base);
@@ -140,6 +141,22 @@ final class Housekeeper {
     if (!collected.isEmpty() || oldCrash) {
       draft.add(new Entry.Collected(collected));
     }
+  }
+
+  /** Holds are allowed for only while the store is full, since that goes through every epoch. */
+  long evictableBytes(History history) {
+    long held = full() ? Expiry.heldBytes(history, context.env.wallMillis()) : 0;
+    return Expiry.captureBytes(history) - held;
+  }
+
+  /**
+   * The most that it is to give up in a round of eviction. A round brings all pipelines down to
+   * what it leaves of the one that has the most, and so takes nothing from smaller ones.
+   */
+  private long shareOfRound(History history) {
+    long own = evictableBytes(history);
+    long most = context.mostCaptureBytes();
+    return own >= most ? own : Math.max(0, own - Expiry.afterEviction(most));
   }
 
   /** Notes how the manifest's last write or read ended. */

@@ -246,6 +246,68 @@ class StorageTest {
     assertThat(rig.status("old").listed()).isBetween(1L, listed - 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "finished", "restarted"})
+  void aFullStoreTakesFromThePipelineThatHasTheMost(String heavy) {
+    long input = heavy.equals("finished") ? 600_000 : Rig.ENDLESS;
+    rig.status(
+        World.submission("heavy", 3, input, EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT));
+    rig.time.run(660_000);
+    List<Ledger> small = List.of(rig.start("one", 1), rig.start("two", 1), rig.start("three", 1));
+    long had = rig.status("heavy").captureBytes();
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes();
+    if (heavy.equals("restarted")) {
+      List.copyOf(world.nodes).forEach(node -> world.kill(node, false));
+      world.restart();
+    }
+
+    rig.time.run(120_000);
+
+    assertThat(rig.status("heavy").captureBytes()).isLessThan(had);
+    for (Ledger ledger : small) {
+      assertThat(ledger.history().lastEpoch()).isGreaterThan(50);
+      assertThat(ledger.history().epoch(1).map(Epoch::status)).contains(Epoch.Status.LISTED);
+    }
+  }
+
+  @Test
+  void capturesThatAreHeldDoNotKeepOthersFromMakingRoom() {
+    Ledger heavy = rig.start("heavy", 3);
+    rig.time.run(300_000);
+    rig.status(new Request.Keep("heavy", new Hold(0, rig.wall(), Long.MAX_VALUE)));
+    rig.status(new Request.Switch("heavy", true, 0));
+    Ledger small = rig.start("small", 3);
+    rig.time.run(100_000);
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes();
+    long epoch = small.history().lastEpoch();
+
+    assertThat(rig.timeUntil(() -> small.history().lastEpoch() >= epoch + 3))
+        .isLessThan(5 * EPOCH_MILLIS);
+    assertThat(heavy.history().epoch(1).map(Epoch::status)).contains(Epoch.Status.LISTED);
+  }
+
+  @Test
+  void aPipelineThatCannotGiveUpItsCapturesIsNotWaitedForLong() throws Exception {
+    Ledger heavy = rig.start("heavy", 3);
+    rig.time.run(300_000);
+    rig.start("small", 3);
+    rig.time.run(100_000);
+    String next = "pipelines/heavy/manifest/changes/" + Layout.number(heavy.history().change() + 1);
+    var checked = world.shared.written;
+    world.shared.written = (_, _) -> {};
+    world.shared.put(next, new byte[] {'?'});
+    world.shared.written = checked;
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes();
+    long epoch = rig.status("small").epoch();
+
+    rig.time.run(120_000);
+
+    assertThat(rig.status("small").epoch() - epoch).as(rig.time::story).isGreaterThan(40);
+  }
+
   @Test
   void aHoldOutlastsRetentionRefusesAPurgeAndEnds() {
     Ledger ledger = rig.start("p", 3, new Retention(10_000, Retention.NO_BUDGET));

@@ -163,7 +163,8 @@ class PacketTest {
                 1,
                 false,
                 false,
-                5),
+                5,
+                9),
             new ControlMessage.Heartbeat(
                 1,
                 2,
@@ -184,7 +185,8 @@ class PacketTest {
                 false,
                 false,
                 4,
-                5),
+                5,
+                Map.of("p", 9L)),
             new ControlMessage.Canvassed(1, true),
             new ControlMessage.Steer(
                 "p",
