@@ -162,7 +162,7 @@ final class HeapGuard {
     return tasks.loader;
   }
 
-  private void bar(Submission pipeline, String how) {
+  void bar(Submission pipeline, String how) {
     Bar last = barred.get(pipeline);
     long nanos = last == null ? FIRST_BAR_NANOS : Math.min(2 * last.nanos, LONGEST_BAR_NANOS);
     String why =

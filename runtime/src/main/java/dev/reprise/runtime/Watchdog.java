@@ -41,7 +41,7 @@ final class Watchdog {
   /** By id, since a thread holds on to its pipeline's classes. */
   private final Set<Long> doomed = ConcurrentHashMap.newKeySet();
 
-  private final HeapGuard heap = new HeapGuard(running, this::stop, Thrashing.Clock.REAL);
+  final HeapGuard heap = new HeapGuard(running, this::stop, Thrashing.Clock.REAL);
   private volatile boolean paused;
   private volatile int crowdedTicks;
 

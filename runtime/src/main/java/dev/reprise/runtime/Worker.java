@@ -76,12 +76,17 @@ public final class Worker implements AutoCloseable {
    *
    * @param neighbours null if all the tasks are here, and will stay
    * @param reports is called from any thread, and must not block
+   * @throws IllegalStateException if it has no tasks yet, and this node would refuse any that came
    */
   public LocalTasks deploy(
       Assignment assignment,
       Supplier<PipelineDefinition> code,
       @Nullable Neighbours neighbours,
       Consumer<Report> reports) {
+    String refusal = Watchdog.ONE.heap.refusal(assignment.submission());
+    if (refusal != null && assignment.tasks().isEmpty()) {
+      throw new IllegalStateException(refusal);
+    }
     Neighbours others = neighbours == null ? alone(assignment) : neighbours;
     var tasks = new RunningTasks(this, assignment, code, others, reports, null);
     running.add(tasks);

@@ -43,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  * DEPLOYING --all ready--&gt; RUNNING --last epoch, or a task or node failed--&gt; OVER
  * </pre>
  *
- * <p>A leader that has to go can {@link #handOver} a running attempt, which the next one then leads
- * from a {@link Baton}.
+ * <p>A leader that has to go can hand over a running attempt, which the next one then leads from a
+ * {@link Baton}.
  *
  * <p>Its end does not wait for logs, which {@link PendingCaptures} goes on gathering.
  */
@@ -200,6 +200,7 @@ final class Attempt {
       openNextEpoch();
       // Only the last leader heard what the open epoch has done, and so when it should end.
       openedAtWall = baton.openedMillis();
+      age.inputCame(openEpoch);
       timer.endNow();
     }
   }
@@ -265,19 +266,13 @@ final class Attempt {
         && renamedFiles(List.of()).problem(history.snapshots()) == null;
   }
 
-  /** Sends no more barriers, if the attempt is ready for another leader. Otherwise ask again. */
-  void handOver(History history) {
-    if (!handingOver
-        && phase == Phase.RUNNING
-        && history.lastEpoch() == openEpoch - 1
-        && !crew.has(context.self)
+  /** Whether, between two barriers, it is ready for another leader. */
+  private boolean isReadyToHandOver(History history) {
+    return !crew.has(context.self)
         && !mover.isMoving()
         && !mover.hasWish()
         && roll.isSettled()
-        && canHandOver(history)) {
-      handingOver = true;
-      steer();
-    }
+        && canHandOver(history);
   }
 
   /** Whether this leader may yet end more of its epochs. */
@@ -379,14 +374,12 @@ final class Attempt {
         || barrier.epoch() != history.lastEpoch() + 1
         || !history.mayCommit(number)
         || !checkpoints.isWhole()
-        || agedWhileFrozen(history)) {
+        || agedIdly(history)) {
       return null;
     }
+    // The time since the barrier belongs to the next epoch, which may never commit.
     List<TaskSnapshot> snapshots =
-        checkpoints
-            .snapshots()
-            .map(task -> clock.noteIn(task, context.env.wallMillis(), level))
-            .toList();
+        checkpoints.snapshots().map(task -> clock.noteIn(task, openedAtWall, level)).toList();
     return new Entry.EpochCommitted(number, barrier.epoch(), closedStartWall, snapshots);
   }
 
@@ -396,12 +389,16 @@ final class Attempt {
     mover.propose(draft);
   }
 
-  /** The timers of a Java pipeline go by the wall clock, so a restart would gain it nothing. */
-  private boolean agedWhileFrozen(History history) {
+  /**
+   * Whether the next epoch to commit has state that aged while its input could not reach it. The
+   * timers of a Java pipeline go by the wall clock, so a restart would gain it nothing.
+   */
+  private boolean agedIdly(History history) {
     CodeFile file = version.submission().file();
     return file != null
         && file.isScript()
-        && freezes.spoil(context.env.wallMillis(), context.now(), openEpoch, history.lastEpoch())
+        && (freezes.spoil(context.env.wallMillis(), context.now(), openEpoch, history.lastEpoch())
+            || mover.absenceAfter(history.lastEpoch()) >= Freezes.LEAST_MILLIS)
         && Stream.concat(history.snapshots().stream(), checkpoints.snapshots())
             .anyMatch(it -> RunningClock.countsFor(it, level));
   }
@@ -423,9 +420,10 @@ final class Attempt {
 
   /**
    * Moves on as far as {@code history} allows. A barrier waits unless {@code mayEndEpoch}, and an
-   * ordinary one also while {@code outputsBusy}.
+   * ordinary one also while {@code outputsBusy}. If the {@code leaderLeaves}, it hands over in
+   * place of a barrier once it can.
    */
-  void step(History history, boolean mayEndEpoch, boolean outputsBusy) {
+  void step(History history, boolean mayEndEpoch, boolean outputsBusy, boolean leaderLeaves) {
     long committedBefore = wanted.lastEpoch();
     long openBefore = openEpoch;
     wanted = captures.wanted();
@@ -450,8 +448,10 @@ final class Attempt {
       close(Outcome.ended("the pipeline ended"));
     } else if (!history.mayCommit(number)) {
       close(Outcome.ended("it was upgraded"));
-    } else if (agedWhileFrozen(history)) {
-      close(Outcome.ended("its leader was frozen, and that time must not age its state"));
+    } else if (agedIdly(history)) {
+      close(
+          Outcome.ended(
+              "its leader was frozen or a move was slow, and that time must not age its state"));
     } else if (history.stopped() && (phase == Phase.DEPLOYING || context.now() >= stopBy)) {
       close(Outcome.ended(STOPPED));
     } else if (finishing > history.lastEpoch() && context.now() >= finishBy) {
@@ -461,8 +461,15 @@ final class Attempt {
       openNextEpoch();
     } else if (phase == Phase.RUNNING && committed && retiring != null) {
       close(Outcome.ended(retiring));
-    } else if (phase == Phase.RUNNING && committed && mayEndEpoch && !handingOver) {
-      considerBarrier(history, outputsBusy);
+    } else if (phase == Phase.RUNNING && committed && !handingOver && crew.allReady()) {
+      // A node that has yet to answer this leader would report to the last one. It needs no leader
+      // to pass a barrier, which can come among its batches.
+      if (leaderLeaves && isReadyToHandOver(history)) {
+        handingOver = true;
+        steer();
+      } else if (mayEndEpoch) {
+        considerBarrier(history, outputsBusy);
+      }
     }
     // Logs that give way to a slow checkpoint go on once they hear of its commit, as do held tasks.
     boolean commitAwaited =
@@ -504,6 +511,9 @@ final class Attempt {
     if (!crew.has(from)) {
       if (news instanceof ControlMessage.Abandoned abandoned) {
         mover.loseGuest(from, abandoned.why());
+      } else if (news instanceof ControlMessage.Reported reported
+          && reported.report() instanceof Report.Failed) {
+        mover.loseGuest(from, "has stopped the pipeline's code");
       }
       return;
     }

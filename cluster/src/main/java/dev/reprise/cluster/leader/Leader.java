@@ -156,6 +156,11 @@ public final class Leader {
         : movePolicy.demand();
   }
 
+  /** How many bytes of captures it could give up to a full store. */
+  public long evictableBytes() {
+    return history == null ? 0 : housekeeper.evictableBytes(history);
+  }
+
   public void stop() {
     if (!stopped) {
       stopped = true;
@@ -425,10 +430,8 @@ public final class Leader {
     if (context.shuttingDown() && current.commit(now) == null) {
       current.close(Outcome.ended("every node was stopped"));
     }
-    current.step(now, !publisher.backlogFull(now), publisher.isSaturated(now));
-    if (movePolicy.leaderLeaves()) {
-      current.handOver(now);
-    }
+    current.step(
+        now, !publisher.backlogFull(now), publisher.isSaturated(now), movePolicy.leaderLeaves());
     restarts.observe(current);
   }
 

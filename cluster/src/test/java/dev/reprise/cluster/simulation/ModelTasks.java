@@ -141,6 +141,7 @@ final class ModelTasks implements NodeShare {
 
   private Set<String> capture;
   private long epoch;
+  private long lastBarrier;
   private long readAt;
   private int names;
   private boolean failed;
@@ -164,8 +165,12 @@ final class ModelTasks implements NodeShare {
     lines = Long.parseLong(assignment.submission().parameters().get("lines"));
     capture = assignment.capture();
     epoch = assignment.firstEpoch();
-    ledger.owners.deployed(assignment.attempt(), seat, node.member);
+    ledger.owners.deployed(assignment.attempt(), seat, this);
     open(assignment.tasks(), assignment.restore());
+    if (tasks.isEmpty() && node.stopsGuests) {
+      reports.accept(new Report.Failed(epoch, "read", 0, "it filled the heap", null, null));
+      failed = true;
+    }
   }
 
   private void open(Set<Integer> ids, List<TaskSnapshot> snapshots) {
@@ -226,6 +231,10 @@ final class ModelTasks implements NodeShare {
 
   @Override
   public void inject(Barrier barrier) {
+    if (barrier.epoch() <= lastBarrier) {
+      return;
+    }
+    lastBarrier = barrier.epoch();
     if (places.isEmpty()) {
       Violation.check(barrier.places().contains(seat), "a guest's first barrier seats it", barrier);
       epoch = barrier.epoch();
@@ -461,6 +470,7 @@ final class ModelTasks implements NodeShare {
         .filter(file -> Connectors.isFolder(assignment.submission().outputs().get(file.output())))
         .forEach(file -> copyEarly(file, checkpoint));
     record(barrier.epoch());
+    relay(barrier);
     if (barrier.moves()) {
       reseat(barrier.places());
     }
@@ -482,6 +492,20 @@ final class ModelTasks implements NodeShare {
             runs.getOrDefault(task.id(), List.of()).size() > node.world.leastRunsMerged
                 && time.chance(0.3))
         .forEach(this::compact);
+  }
+
+  /** A node with no task of a source needs no leader to bring it a barrier. */
+  private void relay(Barrier barrier) {
+    for (int other : new TreeSet<>(places)) {
+      ModelTasks peer = ledger.owners.tasksIn(assignment.attempt(), other);
+      if (peer.hasOnlyKeyedTasks() && node.world.network.joined(node.member, peer.node.member)) {
+        peer.later(0, () -> peer.inject(barrier));
+      }
+    }
+  }
+
+  boolean hasOnlyKeyedTasks() {
+    return !tasks.isEmpty() && arriving.isEmpty() && tasks.stream().noneMatch(ModelTasks::isSource);
   }
 
   private void reportInput(long open) {

@@ -24,7 +24,7 @@ final class Owners {
 
   private final Map<Turn, Member> runners = new HashMap<>();
   private final Map<List<Long>, Barrier> barriers = new HashMap<>();
-  private final Map<Seat, Member> seated = new HashMap<>();
+  private final Map<Seat, ModelTasks> seated = new HashMap<>();
 
   /** Notes that a node has run a task to the end of an epoch. */
   void ran(long attempt, long epoch, Plan.Task task, Member node) {
@@ -42,8 +42,12 @@ final class Owners {
         barrier);
   }
 
-  void deployed(long attempt, int seat, Member node) {
-    check(seated.put(new Seat(attempt, seat), node) == null, "a seat is used once", seat);
+  void deployed(long attempt, int seat, ModelTasks tasks) {
+    check(seated.put(new Seat(attempt, seat), tasks) == null, "a seat is used once", seat);
+  }
+
+  ModelTasks tasksIn(long attempt, int seat) {
+    return seated.get(new Seat(attempt, seat));
   }
 
   boolean hasDeployed(long attempt, int seat) {

@@ -51,6 +51,9 @@ final class SimulatedNode extends Host implements Environment {
   /** Whether state and output leave the store no time for this node's logs. */
   boolean logsStuck;
 
+  /** Whether a deployment that comes with no tasks fails at once. */
+  boolean stopsGuests;
+
   /** The last that it deployed. */
   ModelTasks tasks;
 

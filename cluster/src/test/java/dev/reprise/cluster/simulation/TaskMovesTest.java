@@ -7,6 +7,7 @@ import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.runtime.Report;
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Fence;
@@ -14,13 +15,17 @@ import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.MoveCounts;
 import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Tasks that move within an attempt, with no fault and with one at each step. */
@@ -357,6 +362,108 @@ class TaskMovesTest {
 
     assertThat(stage.rig.timeUntil(() -> !stage.history().crashes().isEmpty())).isLessThan(2_000);
     stage.finish();
+  }
+
+  @Test
+  void commitsGoOnThoughANodeWithNoSourceHearsLateOfItsNewLeader() {
+    Set<Member> late = new HashSet<>();
+    for (long seed = 1; seed <= 30; seed++) {
+      var stage = new Stage(seed, 2 * INPUT_MILLIS);
+      stage.world.restlessMillis = 1;
+      stage.rig.time.run(5_000);
+      stage.world.restlessMillis = 0;
+      stage.moveUntil(Step.HAND_OVER, false, () -> {});
+      long until = stage.rig.time.now() + 2_000;
+      stage.world.intercepts =
+          sent -> {
+            boolean lost =
+                Step.LEAD.begins.test(sent.message())
+                    && stage.rig.time.now() < until
+                    && !sent.to().equals(sent.from().member)
+                    && stage.world.node(sent.to().address()).tasks.hasOnlyKeyedTasks();
+            if (lost) {
+              late.add(sent.to());
+            }
+            return lost;
+          };
+      stage.finish();
+
+      assertThat(stage.history().attempt()).as(stage.rig.time::story).isOne();
+      assertThat(stage.gaps()).isEmpty();
+    }
+    assertThat(late).isNotEmpty();
+  }
+
+  @Test
+  void aLeaderHandsOverThoughEachCommitOutlastsItsEpoch() {
+    for (long seed = 1; seed <= 5; seed++) {
+      var rig = new Rig(seed, 3);
+      rig.world.nodes.forEach(node -> node.barrierDelayMillis = 2 * Rig.EPOCH_MILLIS);
+      Ledger ledger = rig.start("p", 3);
+      SimulatedNode leader = rig.leader("p");
+      Fence first = ledger.history().fence();
+
+      rig.world.ask(new Request.Drain(leader.member.address(), false), _ -> {});
+
+      assertThat(rig.timeUntil(() -> !ledger.history().fence().equals(first))).isLessThan(20_000);
+      assertThat(ledger.history().attempt()).isOne();
+    }
+  }
+
+  @Test
+  void noTaskMovesToAGuestThatHasFailed() {
+    for (long seed = 1; seed <= 5; seed++) {
+      var stage = new Stage(seed, INPUT_MILLIS);
+      stage.newOwner.stopsGuests = true;
+      stage.moveUntil(Step.DEPLOY, false, () -> {});
+      stage.finish();
+
+      assertThat(stage.history().attempt()).as(stage.rig.time::story).isOne();
+      assertThat(stage.works(stage.oldOwner)).isFalse();
+      assertThat(stage.works(stage.newOwner)).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "p.sql, true, 12000, 2",
+    "p.sql, true, 1000, 1",
+    "p.sql, false, 12000, 1",
+    "p.jar, true, 12000, 1"
+  })
+  void aScriptsStateDoesNotAgeWhileATaskIsLongAway(
+      String file, boolean expires, long stallMillis, long attempt) {
+    var rig = new Rig(1, 4);
+    rig.world.clockTimers = expires;
+    Request.Submit plain =
+        World.submission("p", 3, Rig.ENDLESS, Rig.EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT);
+    Submission given = plain.submission().withFile(new CodeFile(file, "digest"));
+    rig.status(new Request.Submit(plain.id(), given, plain.plan()));
+    rig.time.run(3 * Rig.EPOCH_MILLIS);
+    Ledger ledger = rig.world.ledger("p");
+    String drained = ledger.history().nodes().getLast();
+    rig.world.intercepts =
+        sent -> {
+          rig.world.shared.down |= Step.BARRIER.begins.test(sent.message());
+          return false;
+        };
+    rig.world.ask(new Request.Drain(drained, false), _ -> {});
+    rig.timeUntil(() -> rig.world.shared.down);
+    long left = rig.wall();
+    rig.world.intercepts = _ -> false;
+    rig.time.run(stallMillis);
+    rig.world.shared.down = false;
+
+    rig.timeUntil(() -> ledger.history().moves() != null);
+    History moved = ledger.history();
+    rig.timeUntil(() -> ledger.history().lastEpoch() > moved.lastEpoch());
+
+    assertThat(ledger.history().committedAttempt()).isEqualTo(attempt);
+    assertThat(ledger.history().nodes()).doesNotContain(drained);
+    assertThat(moved.snapshots().stream().map(TaskSnapshot::runningMillis).filter(Objects::nonNull))
+        .as("the next attempt's clock starts from the barrier")
+        .allMatch(time -> time <= left)
+        .matches(times -> times.isEmpty() != expires);
   }
 
   @Test

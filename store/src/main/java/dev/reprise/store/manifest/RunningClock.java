@@ -35,7 +35,7 @@ public record RunningClock(long stoppedMillis) {
         && (snapshot.runningMillis() != null || snapshot.runs().stream().anyMatch(Run::alarms));
   }
 
-  /** Notes the time in a snapshot that was taken by then, if it needs one. */
+  /** Notes the time of a snapshot's barrier in it, if it needs one. */
   public TaskSnapshot noteIn(TaskSnapshot snapshot, long wallMillis, int level) {
     return countsFor(snapshot, level)
         ? snapshot.withRunningMillis(wallMillis - stoppedMillis)
