@@ -11,6 +11,7 @@ import dev.reprise.data.record.Records;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -181,7 +182,13 @@ public record Step(
     List<Step> steps = new ArrayList<>();
     for (Event event : split(routes)) {
       Step one = only(List.of(event));
-      steps.add(steps.size() == events - 1 ? one : one.stoppingAt(event));
+      if (steps.size() < events - 1) {
+        steps.add(one.stoppingAt(event));
+      } else if (cause instanceof LogEntry.Timers slice) {
+        steps.add(one.causedBy(new LogEntry.Timers(slice.time(), slice.key(), one.inputs())));
+      } else {
+        steps.add(one);
+      }
     }
     return events == 0 ? List.of(this) : steps;
   }
@@ -201,7 +208,7 @@ public record Step(
     return switch (cause) {
       case LogEntry.Input input ->
           new LogEntry.Input(input.channel(), input.channelWatermark(), input.watermark(), inputs);
-      case LogEntry.Timers timers -> new LogEntry.Timers(timers.time(), timers.key(), inputs);
+      case LogEntry.Timers timers -> timersOf(kept, timers, inputs);
       case LogEntry.DueKeys _ -> new LogEntry.DueKeys(inputs);
       case LogEntry.Lines lines ->
           lines.part(
@@ -210,6 +217,17 @@ public record Step(
               inputs,
               kept.stream().mapToInt(this::indexOf).toArray());
     };
+  }
+
+  /** A slice of timers says at which key it ended, and that must be one of the kept events'. */
+  private static LogEntry.Timers timersOf(List<Event> kept, LogEntry.Timers slice, Bytes fired) {
+    if (slice.key().length() == 0 || kept.stream().anyMatch(it -> it.key().equals(slice.key()))) {
+      return new LogEntry.Timers(slice.time(), slice.key(), fired);
+    }
+    Event last =
+        Collections.max(
+            kept.reversed(), Comparator.comparingLong(it -> Event.first(it.input()).time()));
+    return new LogEntry.Timers(Event.first(last.input()).time(), last.key(), fired);
   }
 
   private int indexOf(Event event) {
