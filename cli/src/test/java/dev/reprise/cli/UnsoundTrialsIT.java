@@ -64,6 +64,12 @@ class UnsoundTrialsIT {
         "--set=lorry=5",
         "--in=crossings=in?follow=true",
         "--out=bills=out");
+    assertThat(
+            shell
+                .run("try", "p", "--from-epoch=" + withState, "--set=region=n")
+                .exitedWith(CANNOT_VERIFY)
+                .out())
+        .contains("would not find its state");
     assertThat(correct("--set=step=clean", "--set=region=n").exitedWith(CANNOT_VERIFY).err())
         .contains("--keep-state bill");
     assertThat(correct("--set=step=clean", "--keep-state=bill").out()).contains("clean is new");

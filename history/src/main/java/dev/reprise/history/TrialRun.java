@@ -259,7 +259,8 @@ final class TrialRun implements Closeable {
     return stopped == null
         && gaps().isEmpty()
         && restarts().isEmpty()
-        && flow.missedInputs().isEmpty();
+        && flow.missedInputs().isEmpty()
+        && flow.unfed().isEmpty();
   }
 
   private List<String> notes(RunFindings findings, boolean diverged, LineChanges.Sum sum) {

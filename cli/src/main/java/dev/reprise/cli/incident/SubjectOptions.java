@@ -134,11 +134,10 @@ final class SubjectOptions {
   }
 
   /** As {@link CapturedMeanings#againstTrial}. */
-  @Nullable String misreading(Store store, History history, long epoch, boolean triesRecords)
-      throws IOException {
+  @Nullable String misreading(Store store, History history, long epoch) throws IOException {
     String why =
         CapturedMeanings.againstTrial(
-            store, history, epoch, jar(history), answers.read().parameters(), kept, triesRecords);
+            store, history, epoch, jar(history), answers.read().parameters(), kept, true);
     return why == null
         ? null
         : "this code would misread the state that epoch %s starts from. Start before there was any, or add --keep-state as for an upgrade, which says: %s"
