@@ -38,7 +38,8 @@ for age in o['ages'].split(','):
             expect(case, 'events changed this state' if (kind, use) == ('busy', 'window') else 'line: .*"%s-cause"' % case, trace)
             took = expect(case, r'It took (.*)\.', step(case, times, 0, 'fetch', 'p', '--chain', line, '-o', bundle))[1]
             changes = step(case, times, 1, 'replay', bundle, '--code', fix)
-            expect(case, 'It changes %s, which the bundle was fetched for' % line, changes)
+            # The window's fix is in its source, and a busy key's chain may lack the events since its cause.
+            expect(case, ('It changes %s,' if kind == 'quiet' and use != 'window' else '%s, which the bundle was fetched for') % line, changes)
             first_epochs[use, age] = expect(case, r'\.e(\d+)\.n\d+ .*"%s-cause"' % case, changes)[1]
             expect(case, 'passes on the fix, and fails on production', step(case, times, 0, 'keep', bundle, '--code', fix, '--project', project))
             print('%-20s %s  total %5.1f s  (%s)' % (case, '  '.join('%s %4.1f' % it for it in times.items()), sum(times.values()), took), flush=True)

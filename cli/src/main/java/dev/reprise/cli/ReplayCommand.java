@@ -1,6 +1,6 @@
 package dev.reprise.cli;
 
-import dev.reprise.cli.sql.PipelineFile;
+import dev.reprise.cli.incident.CodeForBundle;
 import dev.reprise.cli.terminal.AnswersOption;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
@@ -100,7 +100,12 @@ final class ReplayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     io.confine(bundle.toString(), this::say);
-    code = PipelineFile.jarOf(code, bundle);
+    try {
+      code = CodeForBundle.jar(code, bundle);
+    } catch (CannotVerify e) {
+      say(Verdict.cannotVerify(bundle.toString(), e));
+      return Exit.CANNOT_VERIFY;
+    }
     boolean changed = code != null || !answers.parameters.isEmpty();
     if (diff && !changed) {
       throw new IllegalArgumentException("--diff needs --code JAR or --set KEY=VALUE");
@@ -115,7 +120,7 @@ final class ReplayCommand implements Callable<Integer> {
     try (var scratch = new Scratch()) {
       WideChains store = StoredChains.of(storeOption, scratch);
       Replay.Judged judged =
-          Replay.judge(bundle, code, answers.read(), print ? lines : null, store);
+          Replay.judge(bundle, code, answers.read(), print ? lines : null, store, scratch);
       Verdict verdict = judged.verdict();
       lines.flush();
       say(verdict);
@@ -123,12 +128,10 @@ final class ReplayCommand implements Callable<Integer> {
           && verdict.verdict() == Verdict.Outcome.DIVERGED
           && (diff || !(format.json || print))) {
         listChanges(judged.bundle());
-      } else if (changed && verdict.verdict() == Verdict.Outcome.IDENTICAL && !format.json) {
-        // A wide chain that took its place would not say where the given one stopped, and why.
+      } else if (changed
+          && (verdict.verdict() == Verdict.Outcome.IDENTICAL || judged.changesNothingOfItsOwn())
+          && !format.json) {
         Terminal.note("This code changes nothing here. " + NoChangeHint.of(bundle));
-      } else if (judged.changesNothingOfItsOwn() && !format.json) {
-        Terminal.note(
-            "This code changes none of the bundle's own events. " + NoChangeHint.of(bundle));
       }
       return verdict.exitCode();
     }

@@ -148,9 +148,8 @@ class SqlIT {
       String id =
           shell.ok("find", "p", "--match", row, "--json").json().getFirst().get("id").asText();
       shell.ok("fetch", "p", "--chain", id, "-o", row + ".bundle");
-      shell
-          .run("replay", row + ".bundle", "--code", "fix.sql")
-          .exitedWith(row.equals("leeds") ? 0 : 3);
+      String said = shell.run("replay", row + ".bundle", "--code", "fix.sql").exitedWith(3).out();
+      assertThat(said.contains("every event matched")).as(said).isEqualTo(row.equals("leeds"));
     }
 
     assertThat(

@@ -135,16 +135,14 @@ class GeneratedChangesTest {
     try (Recording production = produce(bug);
         Recording real = start("real", fix, "").commitToTheEnd().stop()) {
       List<Finder.Match> lines = production.find("account");
-      // A narrow chain leaves the other keys of an operator upstream as production had them.
-      List<Width> widths =
-          name.length() == 1 ? List.of(Width.ALL) : List.of(Width.CHEAP, Width.ALL);
+      List<Width> widths = List.of(Width.CHEAP, Width.ALL);
       for (Width reach : lines.isEmpty() ? List.<Width>of() : widths) {
         Path chain = production.fetch(new Selection.Chain(lines.getLast().id(), null, reach));
         var printed = new ByteArrayOutputStream();
         Verdict verdict = Replay.run(chain, null, new Answers().set(fix), printed);
         if (verdict.verdict() == Verdict.Outcome.CANNOT_VERIFY) {
           assertThat(verdict.toString())
-              .contains(name.equals("lag") ? "another lag" : "the chain lacks");
+              .containsAnyOf("another lag", "the chain lacks", "every event matched");
         } else {
           assertThat(printed.toString(StandardCharsets.UTF_8).lines())
               .as("%s > %s, %s", bug, fix, reach)

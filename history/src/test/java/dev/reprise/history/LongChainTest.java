@@ -94,9 +94,9 @@ class LongChainTest {
       Path fix = jar(Fixes.Waived.class);
       String line = "{\"id\":311,\"branch\"";
 
-      for (var width : List.of(Selection.Chain.Width.CHEAP, Selection.Chain.Width.ALL)) {
-        assertThat(corrected(chain(run, line, width), fix)).isIn(tried(run, fix, "running"));
-      }
+      assertThat(corrected(chain(run, line), fix)).isNull();
+      assertThat(corrected(chain(run, line, Selection.Chain.Width.ALL), fix))
+          .isIn(tried(run, fix, "running"));
       assertThat(keep(chain(run, line), fix).causes())
           .anyMatch(it -> it.matches("ledger.*a1.e1.*"));
     }
@@ -136,7 +136,7 @@ class LongChainTest {
   }
 
   @Test
-  void aGapIsCrossedOnlyByKeysThatItLeftAlone() throws Exception {
+  void noKeysStateCrossesAGap() throws Exception {
     try (var run = new Recording(dir, 1, Purse.Second.class).start(2, PURSE)) {
       run.feed(each(100, 0)).commit().feed(each(200, Fixes.FEE)).commit();
       run.start(2, Set.of()).feed(List.of(new Payment(300, "a1", "b1", 1, 10))).commit();
@@ -144,15 +144,16 @@ class LongChainTest {
       Path fix = jar(Purse.Fixed.class);
 
       Path untouched = chain(run, "{\"id\":402,");
-      assertThat(corrected(untouched, fix)).endsWith("\"total\":0}");
+      assertThat(corrected(untouched, fix)).isNull();
       assertThat(keep(untouched, fix).toString())
-          .contains("gap from epoch 3 to 3", "goes on across it");
+          .contains("gap from epoch 3 to 3", "starts again there", "The test does not have");
 
       Path touched = chain(run, "{\"id\":401,");
       assertThat(corrected(touched, fix)).isNull();
       Keeper.Kept kept = keep(touched, fix);
       assertThat(kept.causes()).singleElement().asString().contains(".e2.");
-      assertThat(kept.toString()).contains("but no output of", "does not reach its later lines");
+      assertThat(kept.toString())
+          .contains("The test does not have", "does not reach its later lines");
     }
   }
 }

@@ -70,7 +70,9 @@ class DroppedInputTest {
     // Nothing in this chain shows that the payment which the fix gives bob goes to another branch.
     assertThatThrownBy(() -> focus(chain)).hasMessageContaining("--wide");
     assertThat(focus(chain(3, Selection.Chain.Width.ALL)).toString()).contains("total 5 -> 1559");
-    Keeper.Kept kept = Keeper.keep(chain, fixed, project, null);
+    assertThat(Keeper.keep(chain, fixed, project, "alone").scope()).startsWith("1 event of in[0]");
+    var options = new Keeper.Options(null, List.of(), null);
+    Keeper.Kept kept = Keeper.keep(chain, fixed, project, options, run.wideChains(), Progress.NONE);
     assertThat(kept.scope()).contains("in, ledger, branches");
     assertThat(lastOutput(kept)).endsWith("\"total\":1559}}");
   }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
+import dev.reprise.incident.trial.EventChanges;
 import dev.reprise.replay.Answers;
+import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.verify.Replay;
@@ -59,7 +61,9 @@ class NarrowChainTest {
   @Test
   void itHasTheDroppedLinesOfAKeyThatTheCodeMakes() throws Exception {
     try (Recording run = record(false, LongStream.of(2, 3, 4, 11, 10, 12))) {
-      assertThat(replay(run, Selection.Chain.Width.CHEAP, "least", "0")).endsWith("\"total\":4}");
+      assertThat(replay(run, Selection.Chain.Width.CHEAP, "least", "0"))
+          .contains("diverged", "the replay gave an extra output", "cannot verify the lines");
+      assertThat(replay(run, Selection.Chain.Width.ALL, "least", "0")).endsWith("\"total\":4}");
     }
   }
 
@@ -67,7 +71,7 @@ class NarrowChainTest {
   void onlyAWideOneJudgesAnotherKeyFunction() throws Exception {
     try (Recording run = record(false, LongStream.of(15, 10, 12))) {
       assertThat(replay(run, Selection.Chain.Width.CHEAP, "keys", "3"))
-          .contains("cannot verify", "another key", "--wide");
+          .contains("cannot verify", "--wide");
       assertThat(replay(run, Selection.Chain.Width.ALL, "keys", "3")).endsWith("\"total\":2}");
     }
   }
@@ -111,7 +115,7 @@ class NarrowChainTest {
     try (Recording run = record(true, lines)) {
       for (String shown : List.of("120", "200")) {
         assertThat(replay(run, Selection.Chain.Width.CHEAP, "shown", shown))
-            .contains("cannot verify", "other keys", "--wide");
+            .contains("cannot verify", "--wide");
       }
       assertThat(replay(run, Selection.Chain.Width.ALL, "shown", "200")).endsWith("\"total\":4}");
     }
@@ -160,6 +164,7 @@ class NarrowChainTest {
     var fix = new Answers().set(Map.of(name, value));
     Verdict verdict = Replay.run(chain, null, fix, null);
     return verdict.verdict() == Verdict.Outcome.DIVERGED
+            && EventChanges.list(chain, null, fix, _ -> {}, Progress.NONE).unverified().isEmpty()
         ? Recording.linesOfOwnEvents(chain, null, fix).lines().toList().getLast()
         : verdict.toString();
   }

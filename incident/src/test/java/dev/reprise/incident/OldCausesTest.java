@@ -12,6 +12,7 @@ import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.NoChangeHint;
 import dev.reprise.replay.Progress;
+import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
@@ -71,7 +72,11 @@ class OldCausesTest {
     }
     payEach(
         1, "quiet-value quiet-map busy-value busy-map count expired ignored dropped stateless", 1);
-    run.feed(Collections.nCopies(3, new Payment(0, "other", "own", 10_000, -1))).commit().stop();
+    run.feed(Collections.nCopies(3, new Payment(0, "other", "own", 10_000, -1))).commit();
+    while (run.find("\"window\"").isEmpty()) {
+      run.commit(); // The last of the three partitions was read after the barrier.
+    }
+    run.stop();
     run.append(new Entry.Expired(1, 2, Long.MAX_VALUE));
   }
 
@@ -115,8 +120,13 @@ class OldCausesTest {
     return new Answers().set(Map.of("fix", what));
   }
 
-  private static ChangeTally changes(Path chain, String fix) throws CannotVerify {
-    return EventChanges.list(chain, null, fixing(fix), _ -> {}, Progress.NONE);
+  /** The fixes are before the last operator, so its lines need the store. */
+  private static ChangeTally changes(Path chain, String fix) throws Exception {
+    try (var scratch = new Scratch()) {
+      Path whole =
+          Replay.complete(chain, null, fixing(fix), false, run.wideChains(), scratch).bundle();
+      return EventChanges.list(whole, null, fixing(fix), _ -> {}, Progress.NONE);
+    }
   }
 
   private static Contents contents(Path file) throws IOException {
@@ -125,16 +135,12 @@ class OldCausesTest {
     }
   }
 
-  private static Path fetch(String pipeline, Selection selection) throws IOException, CannotVerify {
-    Path file = Files.createTempFile(dir, "wide", ".bundle");
-    BundleFetcher.fetch(run.store, pipeline, selection, file, Progress.NONE);
-    return file;
-  }
-
   /** Asserts that production's code replays it, and that the fix changes its line. */
   private static Path chainWithTheCause(String account) throws Exception {
     Path chain = chain(lineOf(account));
     assertThat(Replay.run(chain, null, null).verdict()).isEqualTo(Verdict.Outcome.IDENTICAL);
+    ChangeTally alone = EventChanges.list(chain, null, fixing("cause"), _ -> {}, Progress.NONE);
+    assertThat(alone.rows()).anyMatch(it -> it.of().equals("bill") || it.of().equals("turnover"));
     assertThat(changes(chain, "cause").line()).isEqualTo(ChangeTally.Line.CHANGED);
     return chain;
   }
@@ -162,12 +168,13 @@ class OldCausesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"busy-value", "busy-map"})
-  void aBusyKeyHasOnlyWhatItsLineNeedsAndSoCannotCallCodeIdentical(String account)
+  void aBusyKeyHasAllItsEventsSinceTheCauseAndNoStateThatProductionLacked(String account)
       throws Exception {
     Path chain = chainWithTheCause(account);
     assertTracedAndKept(account, chain);
-    assertThat(contents(chain).events()).isEqualTo(5);
-    assertThat(Replay.judge(chain, null, fixing("nothing"), null, WideChains.NONE))
+    assertThat(contents(chain).events()).isGreaterThan(2 * AGE);
+    assertThat(contents(chain).edits()).isNull();
+    assertThat(Recording.judge(chain, fixing("nothing"), null, WideChains.NONE))
         .returns(Verdict.Outcome.CANNOT_VERIFY, it -> it.verdict().verdict())
         .returns(true, Replay.Judged::changesNothingOfItsOwn);
   }
@@ -183,10 +190,10 @@ class OldCausesTest {
   void oneWrongEntryIsOneChange() throws Exception {
     Path chain =
         run.fetch(new Selection.Chain(lineOf("busy-map"), AGE + 1, Selection.Chain.Width.OWN));
-    ChangeTally tally = changes(chain, "cause");
-    assertThat(tally.changed()).isEqualTo(3);
+    ChangeTally tally = EventChanges.list(chain, null, fixing("cause"), _ -> {}, Progress.NONE);
+    assertThat(tally.changed()).isEqualTo(2);
     assertThat(tally.carried()).isEqualTo(AGE);
-    assertThat(tally.toString()).contains("maps (state): 1 changed");
+    assertThat(tally.toString()).contains("maps (state): 1 changed", "bill are unverified");
   }
 
   @Test
@@ -205,23 +212,22 @@ class OldCausesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"expired", "quiet-value"})
-  void codeIsIdenticalOnPartOfAPipelinesLifeOnlyIfThatPartWasAskedFor(String account)
-      throws Exception {
+  void otherCodeIsNeverIdenticalOnAChain(String account) throws Exception {
     Path chain = chain(lineOf(account));
-    Replay.Judged judged = Replay.judge(chain, null, fixing("nothing"), null, OldCausesTest::fetch);
+    Replay.Judged judged = Recording.judge(chain, fixing("nothing"), null, run.wideChains());
     assertThat(judged.verdict().exitCode()).isEqualTo(3);
-    assertThat(judged.verdict().detail()).contains("every event matched", "--epochs N");
+    assertThat(judged.verdict().detail()).contains("every event matched", "try");
     assertThat(judged.changesNothingOfItsOwn()).isTrue();
 
     Path asked = run.fetch(new Selection.Chain(lineOf(account), 5, Selection.Chain.Width.OWN));
-    assertThat(Replay.judge(asked, null, fixing("nothing"), null, OldCausesTest::fetch).verdict())
-        .returns(Verdict.Outcome.IDENTICAL, Verdict::verdict);
+    assertThat(Recording.judge(asked, fixing("nothing"), null, run.wideChains()).verdict())
+        .returns(Verdict.Outcome.CANNOT_VERIFY, Verdict::verdict);
   }
 
   @Test
   void aFixOfAnIgnoredEventBeforeTheChainIsNotIdentical() throws Exception {
     Path chain = chain(lineOf("stateless"));
-    assertThat(Replay.judge(chain, null, fixing("ignored"), null, OldCausesTest::fetch).verdict())
+    assertThat(Recording.judge(chain, fixing("ignored"), null, run.wideChains()).verdict())
         .returns(Verdict.Outcome.CANNOT_VERIFY, Verdict::verdict);
     assertThat(NoChangeHint.of(chain)).contains("--epochs " + (AGE + 2) + " -o");
 
@@ -229,13 +235,17 @@ class OldCausesTest {
         .isEqualTo(ChangeTally.Line.CHANGED);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"ignored", "dropped"})
-  void anOldEventThatLeftNoTraceIsFoundInTheStore(String fix) throws Exception {
-    Path chain = chain(lineOf(fix));
+  @Test
+  void aDefaultChainHasAnOldEventOfItsKeyThatLeftNoTrace() throws Exception {
+    assertThat(changes(chain(lineOf("ignored")), "ignored").line())
+        .isEqualTo(ChangeTally.Line.CHANGED);
+  }
+
+  @Test
+  void anOldLineThatWasDroppedIsFoundInTheStore() throws Exception {
+    Path chain = chain(lineOf("dropped"));
     assertThat(contents(chain).events()).isEqualTo(5);
     assertThat(NoChangeHint.of(chain)).contains("--epochs " + (AGE + 2) + " -o");
-    Path wide = Replay.widened(chain, null, fixing(fix), OldCausesTest::fetch);
-    assertThat(changes(wide, fix).line()).isEqualTo(ChangeTally.Line.CHANGED);
+    assertThat(changes(chain, "dropped").line()).isEqualTo(ChangeTally.Line.CHANGED);
   }
 }

@@ -4,16 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
 import dev.reprise.api.Pipeline;
-import dev.reprise.incident.fetch.BundleFetcher;
 import dev.reprise.incident.fetch.SeededChains;
 import dev.reprise.replay.Answers;
-import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Bank.Payment;
 import dev.reprise.replay.sample.Bank.Running;
 import dev.reprise.replay.verify.Replay;
-import dev.reprise.replay.verify.WideChains;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -111,19 +108,19 @@ class OmittedEventsTest {
   @Tag("slow")
   @ParameterizedTest
   @ValueSource(strings = {"file", "first", "second"})
-  void aRecordFromAnEventOutsideTheChainIsCounted(String stage) {
+  void aRecordFromAnEventOutsideTheChainIsCounted(String stage) throws Exception {
     for (long extra : List.of(7L, 13L, 27L, 99L)) {
       for (long step = 1; step <= 2; step++) {
         var fix = Map.of(stage, "" + extra, "step", "" + step);
         var printed = new ByteArrayOutputStream();
         Replay.Judged judged =
-            Replay.judge(chain, null, new Answers().set(fix), printed, storeOf(run));
+            Recording.judge(chain, new Answers().set(fix), printed, run.wideChains());
         boolean occurs = extra != 99;
         assertThat(judged.verdict().toString())
             .as("%s", fix)
-            .startsWith(occurs || step > 1 ? "diverged" : "identical")
-            .doesNotContain("cannot verify");
-        assertThat(judged.bundle().equals(chain)).isEqualTo(!occurs);
+            .startsWith(occurs || step > 1 ? "diverged" : "cannot verify")
+            .doesNotContain("The chain lacks");
+        assertThat(judged.verdict().toString().contains("a wide chain")).isEqualTo(occurs);
         assertThat(
                 printed
                     .toString(StandardCharsets.UTF_8)
@@ -169,8 +166,8 @@ class OmittedEventsTest {
   void anotherRunOfTheSameNameIsNoWitness() throws Exception {
     try (Recording other = record(dir.resolve("other"))) {
       var unused = new Answers().set(Map.of("second", "99"));
-      assertThat(Replay.judge(chain, null, unused, null, storeOf(other)).verdict().toString())
-          .startsWith("cannot verify");
+      assertThat(Recording.judge(chain, unused, null, other.wideChains()).verdict().toString())
+          .contains("cannot verify", "another run");
     }
   }
 
@@ -186,16 +183,8 @@ class OmittedEventsTest {
         seeded);
 
     var unused = new Answers().set(Map.of("second", "99"));
-    assertThat(Replay.judge(seeded, null, unused, null, storeOf(run)).verdict().toString())
-        .startsWith("identical");
-  }
-
-  private WideChains storeOf(Recording recording) {
-    return (pipeline, selection) -> {
-      Path file = dir.resolve("wide");
-      Files.deleteIfExists(file);
-      BundleFetcher.fetch(recording.store, pipeline, selection, file, Progress.NONE);
-      return file;
-    };
+    assertThat(Recording.judge(seeded, unused, null, run.wideChains()).verdict().toString())
+        .contains("every event matched")
+        .doesNotContain("The chain lacks");
   }
 }

@@ -18,7 +18,9 @@ import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Mailed;
+import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.WideChains;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.HeldClock;
@@ -49,6 +51,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -513,6 +516,25 @@ public final class Recording implements AutoCloseable {
     Path file = Files.createTempFile(dir, "fetched", ".bundle");
     BundleFetcher.fetch(store, NAME, selection, file, Progress.NONE);
     return file;
+  }
+
+  /** Gives replays the events that a narrow chain lacks. */
+  public WideChains wideChains() {
+    return (pipeline, selection, mostEvents) -> {
+      Path file = Files.createTempFile(dir, "wide", ".bundle");
+      BundleFetcher.fetchIfSmall(
+          Archive.open(store, pipeline), selection, mostEvents, file, Progress.NONE);
+      return file;
+    };
+  }
+
+  /** Replays production's jar with these answers. The judged bundle does not last. */
+  public static Replay.Judged judge(
+      Path chain, Answers answers, @Nullable OutputStream print, WideChains store)
+      throws IOException {
+    try (var scratch = new Scratch()) {
+      return Replay.judge(chain, null, answers, print, store, scratch);
+    }
   }
 
   /** What other code prints on a chain's own events, whatever those that it lacks would do. */

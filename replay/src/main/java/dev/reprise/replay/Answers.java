@@ -62,10 +62,7 @@ public final class Answers {
 
     /** With the answers' parameters, and with production's names for operators renamed since. */
     Dataflow define(Frame.Opening opening) {
-      Map<String, String> parameters = new HashMap<>(answers.defaults);
-      parameters.putAll(opening.header().parameters());
-      answers.applyTo(parameters);
-      Dataflow dataflow = Code.define(code, opening, parameters);
+      Dataflow dataflow = Code.define(code, opening, answers.parametersFor(opening));
       dataflow.parameterUse().refuseMisspelt(answers.parameters.keySet());
       dataflow.rename(Renames.between(opening.plan(), dataflow.plan(1, Map.of())));
       watcher.accept(dataflow);
@@ -108,6 +105,14 @@ public final class Answers {
   public void applyTo(Map<String, String> production) {
     production.keySet().removeAll(unset);
     production.putAll(parameters);
+  }
+
+  /** All that the code gets in one of production's epochs. */
+  Map<String, String> parametersFor(Frame.Opening opening) {
+    Map<String, String> all = new HashMap<>(defaults);
+    all.putAll(opening.header().parameters());
+    applyTo(all);
+    return all;
   }
 
   public Map<String, String> parameters() {

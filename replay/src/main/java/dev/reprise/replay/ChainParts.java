@@ -1,8 +1,13 @@
 package dev.reprise.replay;
 
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.state.Cell;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Plan;
 import java.io.Closeable;
@@ -10,9 +15,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The bundles of one operator each that a chain is made of. Any other bundle is its only part. */
@@ -21,6 +29,7 @@ public final class ChainParts implements Closeable {
   private final List<Bundle> opened = new ArrayList<>();
 
   private List<String> limits = List.of();
+  private @Nullable Map<String, Long> omitted;
 
   private ChainParts() {}
 
@@ -38,6 +47,7 @@ public final class ChainParts implements Closeable {
       throw new Damaged("the bundle ends before all that it says it holds");
     }
     parts.limits = chain.limits();
+    parts.omitted = chain.omitted();
     return parts;
   }
 
@@ -136,14 +146,66 @@ public final class ChainParts implements Closeable {
     return limits.contains(Contents.Chain.heldRecords(operator));
   }
 
-  /** Whether some of the source's lines that sent the operator nothing were left out. */
-  public boolean lacksDroppedLines(String source, String operator) {
-    return limits.contains(Contents.Chain.lacksDroppedLines(source, operator));
+  /** Whether some of an operator's events in the chain's epochs are not in it. */
+  public boolean lacksEventsOf(String operator) {
+    return omitted == null
+        ? !hasWholeTasksOf(operator) && !lacksKeysOf(operator)
+        : omitted.containsKey(operator);
   }
 
-  /** Whether keys were left out at which the sender had events that sent the operator nothing. */
-  public boolean lacksSilentKeys(String sender, String operator) {
-    return limits.contains(Contents.Chain.lacksSilentKeys(sender, operator));
+  /** Whether that is so of any operator that leads to this one. */
+  public boolean lacksEventsBefore(Plan plan, String operator) {
+    return plan.feeding(operator).stream()
+        .anyMatch(it -> lacksEventsOf(it.name()) || lacksEventsBefore(plan, it.name()));
+  }
+
+  /** The start of a part's first epoch. */
+  public static Frame.Opening opening(Bundle part) throws IOException {
+    try (Tape tape = part.tape()) {
+      if (tape.next() instanceof Frame.Opening opening) {
+        return opening;
+      }
+    }
+    throw new Damaged("the bundle's frames are out of order");
+  }
+
+  /** The start of a part's first epoch in each attempt. */
+  public static List<Frame.Opening> openingsOfAttempts(Bundle part) throws IOException {
+    Map<Long, Frame.Opening> openings = new LinkedHashMap<>();
+    try (Tape tape = part.tape()) {
+      for (Frame frame; (frame = tape.next()) != null; ) {
+        if (frame instanceof Frame.Opening opening) {
+          openings.putIfAbsent(opening.header().attempt(), opening);
+        }
+      }
+    }
+    return List.copyOf(openings.values());
+  }
+
+  /** Those of some parts that are not a source's. */
+  public static List<Bundle> keyed(List<Bundle> parts) throws IOException {
+    List<Bundle> keyed = new ArrayList<>();
+    for (Bundle part : parts) {
+      if (opening(part).task().operator().kind() != Plan.Kind.SOURCE) {
+        keyed.add(part);
+      }
+    }
+    return keyed;
+  }
+
+  /** Whether any of a part's keys or tables holds something before its first event. */
+  public static boolean startsWithState(Bundle part) throws IOException {
+    var found = new AtomicBoolean();
+    Set<Bytes> tables =
+        Set.copyOf(TableCopies.keys(opening(part).plan(), part.contents().operator()));
+    part.forEachCell(cell -> {
+      if (tables.contains(Bytes.of(cell.key()))
+          ? !cell.parts().isEmpty()
+          : !cell.equals(Cell.empty(cell.key()))) {
+        found.set(true);
+      }
+    });
+    return found.get();
   }
 
   /** Whether the chain has every event of the operator, in the epochs that it has of it. */

@@ -19,10 +19,7 @@ public final class NoChangeHint {
   }
 
   public static String of(Contents contents) {
-    String fetch =
-        "reprise fetch %s --chain %s"
-            .formatted(
-                contents.pipeline(), contents.output() == null ? "ID" : contents.output().id());
+    String fetch = fetch(contents);
     String further =
         contents.crash() != null
             ? "A crash's bundle has only the event that threw in %s. If the fix is to what wrote the state, fetch that instead: reprise trace %s --key %s"
@@ -40,11 +37,28 @@ public final class NoChangeHint {
         + (contents.chain() == null
             ? ""
             : contents.chain().limits().stream()
-                // An identical verdict has covered the events that only a wide chain has.
+                // The verdict has told of the events that only a wide chain has.
                 .filter(it -> !it.contains("Fetch it with --wide"))
                 .filter(it -> !it.contains("For all of those keys' events"))
                 .map(it -> "\n" + it)
                 .collect(joining()));
+  }
+
+  private static String fetch(Contents contents) {
+    return "reprise fetch %s --chain %s"
+        .formatted(contents.pipeline(), contents.output() == null ? "ID" : contents.output().id());
+  }
+
+  /** How to get the events that wrote the state which a bundle's keys start from. */
+  public static String toReachBack(Contents contents) {
+    Contents.Depth depth = contents.chain() == null ? null : contents.chain().depth();
+    if (depth == null) {
+      return "For the events that led there: %s -o FILE".formatted(fetch(contents));
+    }
+    return depth.firstCapture() < contents.firstEpoch() || depth.partial()
+        ? "For all the keys' captured events: %s --epochs %s -o FILE"
+            .formatted(fetch(contents), epochOf(contents) - depth.firstCapture())
+        : "The events that wrote it are in no capture";
   }
 
   private static String reach(Contents contents) {
@@ -63,7 +77,9 @@ public final class NoChangeHint {
     Contents.Depth depth = chain.depth();
     if (depth == null) {
       return "If the cause came earlier still, fetch the chain again: %s -o FILE".formatted(fetch);
-    } else if (depth.firstCapture() >= contents.firstEpoch() && !depth.skips()) {
+    } else if (depth.firstCapture() >= contents.firstEpoch()
+        && !depth.skips()
+        && !depth.partial()) {
       return "The captures went no further back when it was fetched.";
     }
     return "The cause may be an event that left the state as it was, such as an update that was ignored. For all the keys' events in all captures, back to epoch %s: %s --epochs %s -o FILE"

@@ -70,9 +70,8 @@ public final class FetchCommand extends PipelineCommand {
               + " a fix that sends records which production did not.")
   boolean wide;
 
-  // It lets a replay with no store show what a changed filter lets through, and is off because
-  // those
-  // lines are other keys' data. Use it to hand such a bundle on. See journal/old-causes.md.
+  // It lets a replay with no store show which lines a changed filter lets through. It is off
+  // because those are other keys' data. Use it to hand such a bundle on. See journal/old-causes.md.
   @Option(
       names = "--dropped",
       description =

@@ -12,7 +12,7 @@ import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.Urls;
 import dev.reprise.incident.keep.Keeper;
 import dev.reprise.replay.Scratch;
-import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.WideChains;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,13 +87,15 @@ public final class KeepCommand implements Callable<Integer> {
     Urls.refuseCredentials(parameters);
     String script = code != null && PipelineFile.isScript(code) ? inProject(code) : null;
     var options = new Keeper.Options(name, pseudonyms, answers.file, parameters, script);
-    Path jar = PipelineFile.jarOf(code, bundle);
+    Path jar = CodeForBundle.jar(code, bundle);
     try (var scratch = new Scratch()) {
-      Path events =
-          storeOption.isGiven()
-              ? Replay.widened(bundle, jar, answers.read(), StoredChains.of(storeOption, scratch))
-              : bundle;
-      Terminal.print(Keeper.keep(events, jar, project, options, new ProgressNotes()));
+      WideChains store = StoredChains.of(storeOption, scratch);
+      Terminal.print(Keeper.keep(bundle, jar, project, options, store, new ProgressNotes()));
+    }
+    if (io.allowed) {
+      Terminal.note(
+          "The test stops the code before any side effect, and then fails. If it has one, give it a"
+              + " harmless address with Incident.set, and add Incident.allowingIo.");
     }
     if (script != null) {
       Terminal.note("The test compiles " + script + ", so it needs dev.reprise:reprise-sql too.");

@@ -4,7 +4,6 @@ import dev.reprise.api.internal.PlanRule;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.ScriptUrls;
 import dev.reprise.client.TableShapes;
-import dev.reprise.replay.PlanVersions;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.GivenUrls;
 import dev.reprise.store.manifest.Submission;
@@ -53,14 +52,6 @@ public record PipelineFile(
   /** Describes a jar or a script without compiling it. */
   public static CodeFile digestOf(Path file) throws IOException {
     return isScript(file) ? ScriptJars.digest(file) : CodeFiles.ofJar(file);
-  }
-
-  /** The jar to run on a bundle, for an option that may have been left out. */
-  public static @Nullable Path jarOf(@Nullable Path file, Path bundle) throws IOException {
-    if (file == null || !isScript(file)) {
-      return file;
-    }
-    return of(file, PlanVersions.of(bundle)).jar;
   }
 
   /** With the URLs that it would have in an upgrade or a fork of that version. */

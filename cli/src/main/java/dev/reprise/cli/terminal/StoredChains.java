@@ -2,6 +2,7 @@ package dev.reprise.cli.terminal;
 
 import dev.reprise.incident.fetch.BundleFetcher;
 import dev.reprise.replay.Scratch;
+import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.WideChains;
 import dev.reprise.store.Store;
 import java.nio.file.Path;
@@ -15,10 +16,11 @@ public final class StoredChains {
     if (!option.isGiven()) {
       return WideChains.NONE;
     }
-    return (pipeline, selection) -> {
+    return (pipeline, selection, mostEvents) -> {
       Path file = scratch.file(".bundle");
       try (Store store = option.open()) {
-        BundleFetcher.fetch(store, pipeline, selection, file, new ProgressNotes());
+        BundleFetcher.fetchIfSmall(
+            Archive.open(store, pipeline), selection, mostEvents, file, new ProgressNotes());
         return file;
       }
     };

@@ -11,6 +11,9 @@ import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.EventId;
+import dev.reprise.replay.InputPlaces;
 import dev.reprise.replay.OutputId;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
@@ -30,12 +33,14 @@ import dev.reprise.replay.stored.DroppedBytes;
 import dev.reprise.replay.stored.SliceReader;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.replay.stored.TouchedKeys;
+import dev.reprise.replay.verify.WideChains;
 import dev.reprise.state.Cell;
 import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Plan;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -83,6 +88,10 @@ public final class BundleFetcher {
           mayLackDraws);
     }
 
+    private Fetched resized(long length) {
+      return new Fetched(file, scope, events, length, taken, limits, mayLackDraws);
+    }
+
     @Override
     public String toString() {
       return "%s: %s (%s, %s)"
@@ -93,6 +102,9 @@ public final class BundleFetcher {
 
   /** A chain goes over its epochs once for each operator. */
   private static final long REMEMBERED_BYTES = 512 << 20;
+
+  /** To read an epoch takes about as long as to read and replay so many events. */
+  private static final long EVENTS_FOR_AN_EPOCH = 500;
 
   private final Archive archive;
   private final Path file;
@@ -124,16 +136,60 @@ public final class BundleFetcher {
     }
   }
 
+  /** Fetches a chain of a given number of epochs, as {@link WideChains#fetch} asks. */
+  public static void fetchIfSmall(
+      Archive archive, Selection.Chain chain, long mostEvents, Path file, Progress progress)
+      throws CannotVerify {
+    long middle = EventId.of(new Contents.Focus(chain.id(), 0)).epoch();
+    int reach = Objects.requireNonNull(chain.epochs());
+    long last = EventId.parse(chain.id()) == null ? middle : middle + reach;
+    long cost =
+        archive.history().epochs().stream()
+            .filter(it -> it.number() >= middle - reach && it.number() <= last)
+            .mapToLong(it -> EVENTS_FOR_AN_EPOCH + it.sizes().events())
+            .sum();
+    if (cost > mostEvents) {
+      throw new CannotVerify("they are too many to read unasked");
+    }
+    fetch(archive, chain, file, progress);
+  }
+
   public static Fetched fetch(Archive archive, Selection selection, Path file, Progress progress)
       throws CannotVerify {
     try {
-      return selection instanceof Selection.Task
-          ? Fetched.of(file, new BundleFetcher(archive, file, progress).fetch(selection))
-          : fetchWithoutSeeds(archive, selection, file, progress);
+      Fetched fetched =
+          selection instanceof Selection.Task
+              ? Fetched.of(file, new BundleFetcher(archive, file, progress).fetch(selection))
+              : fetchWithoutSeeds(archive, selection, file, progress);
+      return addInputs(archive, file) ? fetched.resized(Files.size(file)) : fetched;
     } catch (IllegalArgumentException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);
+    }
+  }
+
+  /** Returns whether the bundle is a script's, and so has been given its inputs' places. */
+  private static boolean addInputs(Archive archive, Path file) throws IOException {
+    try (Bundle bundle = Bundle.open(file);
+        var scratch = new Scratch();
+        ChainParts parts = ChainParts.of(bundle, scratch)) {
+      long attempt = ChainParts.opening(parts.all().getLast()).header().attempt();
+      var inputs =
+          InputPlaces.of(
+              archive
+                  .history()
+                  .version(
+                      archive
+                          .history()
+                          .epoch(bundle.contents().lastEpoch())
+                          .map(Epoch::attempt)
+                          .orElse(attempt)),
+              parts.all().stream().map(it -> it.contents().operator()).toList());
+      if (!inputs.isEmpty()) {
+        bundle.copyWith(file, bundle.jars(), inputs);
+      }
+      return !inputs.isEmpty();
     }
   }
 

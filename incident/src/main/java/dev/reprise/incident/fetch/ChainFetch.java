@@ -204,13 +204,14 @@ final class ChainFetch {
     Map<String, Long> omitted = new TreeMap<>();
     long to = taken.stream().mapToLong(Contents::lastEpoch).max().orElseThrow();
     for (Plan.Operator operator : plan.operators()) {
-      if (selection.width() == Selection.Chain.Width.ALL
-          || !ChainParts.feeds(plan, operator, ends)) {
+      if (!ChainParts.feeds(plan, operator, ends)) {
         continue;
       }
       String name = operator.name();
-      if (!window.isNear(from) || depth.skips()) {
+      if (!window.isNear(from) || depth.skips() || !window.isUnbroken(name, from, to)) {
         omitted.put(name, Contents.Chain.UNCOUNTED);
+        continue;
+      } else if (selection.width() == Selection.Chain.Width.ALL) {
         continue;
       }
       List<Contents> own = taken.stream().filter(it -> it.operator().equals(name)).toList();

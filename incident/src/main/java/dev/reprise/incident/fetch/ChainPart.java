@@ -1,6 +1,7 @@
 package dev.reprise.incident.fetch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.capture.log.LogHeader;
@@ -12,10 +13,12 @@ import dev.reprise.replay.Jars;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
+import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.SliceReader;
 import dev.reprise.store.BackgroundRead;
@@ -39,9 +42,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses and writes a keyed operator's parts of a chain that have one course.
  *
- * <p>A part has all its keys' events in the window's near epochs, as far as that is cheap. Before
- * those, it has the epochs in which their state changed. If these are many, it has only the {@link
- * NeededEvents}, or else goes back until the wanted events need no older state.
+ * <p>A part has all its keys' events in the window's near epochs, as far as that is cheap.
+ * Snapshots and the {@link NeededEvents} choose how much earlier it starts. Since other code may
+ * make any event matter, state never crosses one that a part lacks: another part starts there, from
+ * production's state. Only a trace, which runs production's code alone, skips events.
  */
 final class ChainPart {
   /** How much of a task's logs is read, outside the window's cheap epochs. */
@@ -52,6 +56,9 @@ final class ChainPart {
 
   /** Keys whose state changed in no more old epochs than this have all of those taken. */
   private static final int QUIET_EPOCHS = 256;
+
+  /** A part that need not have all of its keys' old epochs takes no more of them than this. */
+  private static final int MOST_UNBROKEN_EPOCHS = 2_000;
 
   /** The state of more keys than this is not followed back. */
   private static final int MOST_KEYS = 2000;
@@ -117,8 +124,41 @@ final class ChainPart {
         }
       }
     }
-    to.addAll(files.reversed());
+    for (Path file : files.reversed()) {
+      to.addAll(isTrace() ? List.of(file) : cutAtGaps(file));
+    }
     return new Taken(records, needed);
+  }
+
+  /** A gap that left the keys' state as it was may still have had events of theirs. */
+  private List<Path> cutAtGaps(Path file) throws IOException {
+    List<Path> parts = new ArrayList<>();
+    try (Bundle bundle = Bundle.open(file);
+        Tape tape = bundle.tape()) {
+      if (window.isUnbroken(
+          keys.operator(), bundle.contents().firstEpoch(), bundle.contents().lastEpoch())) {
+        return List.of(file);
+      }
+      for (Frame frame = tape.next(); frame instanceof Frame.Opening start; ) {
+        parts.add(scratch.file(".bundle"));
+        long first = start.header().epoch();
+        long last = first;
+        try (var out = new BundleWriter(parts.getLast())) {
+          for (; frame != null; frame = tape.next()) {
+            if (frame instanceof Frame.Opening next) {
+              if (!window.isUnbroken(keys.operator(), last, next.header().epoch())) {
+                break;
+              }
+              last = next.header().epoch();
+            }
+            out.add(frame);
+          }
+          out.addAll(keys.cellsAt(first));
+          out.commit(keys.contents(first, last, out.events()), null);
+        }
+      }
+    }
+    return parts;
   }
 
   /** Where the needed records are not known, a trace follows the oldest and the newest few. */
@@ -193,16 +233,24 @@ final class ChainPart {
         }
         files.removeLast();
       }
-      Taken few = onlyNeeded(wanted, taken, all);
+      Taken few = onlyNeeded(wanted, taken, all, stretch);
       if (few != null) {
         return few;
       }
+    } else if (!isTrace()) {
+      List<Seen> records = from(changed, taken, changed, stretch);
+      needsOlderState = !suffices(wanted, changed.isEmpty() ? taken.firstKey() : changed.first());
+      return new Taken(records, null);
     }
     long spent = 0;
     for (long more = QUIET_EPOCHS; ; more *= 3) {
       NavigableSet<Long> left = changed.headSet(taken.firstKey(), false);
       long count = Math.max(more, left.stream().filter(it -> it >= oldestWanted).count());
       List<Long> next = left.reversed().stream().limit(count).toList();
+      if (!isTrace() && !next.isEmpty()) {
+        next =
+            List.copyOf(stretch.subSet(next.getLast(), true, taken.firstKey(), false).reversed());
+      }
       spent = extend(next, oldestWanted, spent, OLD_BUDGET_BYTES, Candidates::bytes, taken);
       boolean affordable = next.isEmpty() || taken.containsKey(next.getLast());
       List<Seen> records = write(taken);
@@ -216,17 +264,78 @@ final class ChainPart {
         }
         window.stopShort(startsFromState(taken.firstKey(), "their logs are large"));
       }
-      if (taken.size() < stretch.subSet(taken.firstKey(), true, taken.lastKey(), true).size()) {
+      if (isTrace()
+          && taken.size() < stretch.subSet(taken.firstKey(), true, taken.lastKey(), true).size()) {
         window.skips(keys.operator(), "only the epochs that changed its keys' state");
       }
       return quiet && whole ? withNeeded(wanted, all, records) : new Taken(records, null);
     }
   }
 
-  /** Writes a part that skips the events which the wanted ones do without, if they need few. */
+  /**
+   * Writes all of the keys' events since the first of some old epochs. If that costs too much, it
+   * writes those epochs apart from the near ones.
+   *
+   * @param changed epochs that are taken even if the keys had no event in them
+   */
+  private List<Seen> from(
+      NavigableSet<Long> old,
+      NavigableMap<Long, Candidates> near,
+      NavigableSet<Long> changed,
+      NavigableSet<Long> stretch)
+      throws IOException {
+    NavigableMap<Long, Candidates> taken = new TreeMap<>(near);
+    if (old.isEmpty()
+        || (changed.tailSet(old.first()).size() <= MOST_UNBROKEN_EPOCHS
+            && takeAll(
+                stretch.subSet(old.first(), true, near.firstKey(), false), changed, taken))) {
+      return write(taken);
+    }
+    List<Seen> records = write(near);
+    NavigableMap<Long, Candidates> run = new TreeMap<>();
+    for (long epoch : old.reversed()) {
+      run.put(epoch, keys.candidates(epoch));
+      if (!old.contains(epoch - 1)) {
+        records.addAll(0, write(run));
+        run.clear();
+      }
+    }
+    window.stopShort(
+        "Keys of %s have too many events since epoch %s to take them all, so they start again from production's state, last in epoch %s. What a fix changes before that does not reach the later lines. For all of those keys' events: --epochs %s."
+            .formatted(
+                keys.operator(), old.first(), near.firstKey(), window.epochsSince(old.first())));
+    return records;
+  }
+
+  /** Takes the epochs that may have an event of the keys, unless those are too many or large. */
+  private boolean takeAll(
+      NavigableSet<Long> epochs, Set<Long> regardless, Map<Long, Candidates> taken)
+      throws IOException {
+    long bytes = 0;
+    int count = 0;
+    int done = 0;
+    var all = ReadAhead.of(List.copyOf(epochs), window.epochsAtOnce(epochs, 12), keys::candidates);
+    while (all.hasNext()) {
+      Candidates next = all.next();
+      if (!next.segments().isEmpty() || regardless.contains(next.epoch())) {
+        taken.put(next.epoch(), next);
+        bytes += next.bytes();
+        if (++count > MOST_UNBROKEN_EPOCHS || bytes > OLD_BUDGET_BYTES) {
+          return false;
+        }
+      }
+      progress.counted("searching " + keys.operator() + ", epochs", ++done, epochs.size());
+    }
+    return true;
+  }
+
+  /** Goes back to the earlier events that the wanted ones need, if those are few. */
   private @Nullable Taken onlyNeeded(
-      List<Seen> wanted, NavigableMap<Long, Candidates> near, NavigableSet<Long> epochs)
-      throws IOException, CannotVerify {
+      List<Seen> wanted,
+      NavigableMap<Long, Candidates> near,
+      NavigableSet<Long> epochs,
+      NavigableSet<Long> stretch)
+      throws IOException {
     NeededEvents needed = NeededEvents.of(wanted, epochs, keys, experiments, scratch);
     if (needed == null) {
       return null;
@@ -235,23 +344,20 @@ final class ChainPart {
         Stream.concat(needed.earlier().stream(), wanted.stream())
             .sorted(Comparator.comparingLong(Seen::epoch).thenComparingLong(Seen::number))
             .toList();
-    if (isTrace()) {
-      // A trace shows production's states, so each old epoch starts from its own snapshot.
-      write(near);
-      for (long epoch : events.reversed().stream().map(Seen::epoch).distinct().toList()) {
-        if (!near.containsKey(epoch)) {
-          write(new TreeMap<>(Map.of(epoch, keys.candidates(epoch))));
-        }
-      }
-    } else {
-      Path excerpt = needed.excerpt();
-      if (excerpt == null) {
-        return null;
-      }
-      files.add(excerpt);
+    NavigableSet<Long> old = events.stream().map(Seen::epoch).collect(toCollection(TreeSet::new));
+    old.tailSet(near.firstKey()).clear();
+    if (!isTrace()) {
+      needsOlderState = needed.needsOlderState();
+      return new Taken(from(old, near, epochs, stretch), null);
+    } else if (!note(wanted, needed)) {
+      return null;
+    }
+    // A trace shows production's states, so each old epoch starts from its own snapshot.
+    write(near);
+    for (long epoch : old.reversed()) {
+      write(new TreeMap<>(Map.of(epoch, keys.candidates(epoch))));
     }
     window.skips(keys.operator(), "only the events that production's outputs needed");
-    note(wanted, needed);
     return new Taken(recordsOf(events), recordsOf(needed.earlier()));
   }
 
@@ -260,17 +366,21 @@ final class ChainPart {
       throws IOException {
     NeededEvents needed =
         isTrace() ? NeededEvents.of(wanted, epochs, keys, experiments, scratch) : null;
-    if (needed == null) {
-      return new Taken(records, null);
-    }
-    note(wanted, needed);
-    return new Taken(records, recordsOf(needed.earlier()));
+    return new Taken(
+        records, needed != null && note(wanted, needed) ? recordsOf(needed.earlier()) : null);
   }
 
-  private void note(List<Seen> wanted, NeededEvents needed) {
+  /** Returns false, and notes nothing, if the outputs turn out to do without one of the events. */
+  private boolean note(List<Seen> wanted, NeededEvents needed) throws IOException {
+    NeededEvents.Confirmation confirmation = needed.confirm(wanted);
+    if (confirmation == NeededEvents.Confirmation.REFUTED) {
+      return false;
+    }
     needsOlderState = needed.needsOlderState();
     List<String> ids = needed.earlier().stream().map(it -> keys.id(it).toString()).toList();
-    wanted.forEach(it -> window.needs(keys.id(it), ids));
+    wanted.forEach(
+        it -> window.needs(keys.id(it), ids, confirmation == NeededEvents.Confirmation.CONFIRMED));
+    return true;
   }
 
   private static List<Seen> recordsOf(List<Seen> events) {

@@ -69,6 +69,7 @@ final class ChainWindow {
   private final List<OldLimit> oldLimits = new ArrayList<>();
   private final Map<String, Long> reached = new HashMap<>();
   private final Map<String, List<String>> needed = new TreeMap<>();
+  private final Set<String> untried = new TreeSet<>();
   private long firstNear;
   private long firstCapture;
   private boolean skips;
@@ -260,6 +261,18 @@ final class ChainWindow {
     return allEpochs(operator).contains(epoch);
   }
 
+  /** Whether an operator's events can be used in all epochs of a range that can have had any. */
+  boolean isUnbroken(String operator, long first, long last) {
+    long before = first - 1;
+    for (long epoch : allEpochs(operator).subSet(first, true, last, true)) {
+      if (!archive.history().adjoins(before, epoch)) {
+        return false;
+      }
+      before = epoch;
+    }
+    return before == last;
+  }
+
   private Epoch epoch(long number) {
     return Objects.requireNonNull(retained.get(number));
   }
@@ -365,7 +378,11 @@ final class ChainWindow {
                 "Epoch %s and those before it ran other code, and a replay with --code runs yours there too. To leave them out: --epochs %s."
                     .formatted(it, focus.epoch().number() - it - 1)));
     return new Contents.Depth(
-        firstCapture, skips, farBack && (stopsShort || firstCapture < firstNear), needed);
+        firstCapture,
+        skips,
+        farBack && (stopsShort || firstCapture < firstNear),
+        needed,
+        List.copyOf(untried));
   }
 
   /** Whether the chain follows its keys' state back beyond the near epochs. */
@@ -377,7 +394,10 @@ final class ChainWindow {
     return epoch >= firstNear;
   }
 
-  /** Notes that an operator's parts skip some of their keys' events, and says what they have. */
+  /**
+   * Notes that a trace's parts of an operator skip some of their keys' events, and says what they
+   * have.
+   */
   void skips(String operator, String has) {
     skips = true;
     limits.add(
@@ -385,8 +405,16 @@ final class ChainWindow {
             .formatted(operator, has));
   }
 
-  /** Notes the earlier events without which one gives other outputs. */
-  void needs(EventId event, List<String> earlier) {
+  /** The {@code --epochs} with which a chain reaches back to this one. */
+  long epochsSince(long epoch) {
+    return focus.epoch().number() - epoch;
+  }
+
+  /** Notes the earlier events whose state one reads, and whether it was run without each. */
+  void needs(EventId event, List<String> earlier, boolean tried) {
+    if (!tried) {
+      untried.add(event.toString());
+    }
     needed.put(event.toString(), earlier);
   }
 

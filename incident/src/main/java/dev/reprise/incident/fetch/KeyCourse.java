@@ -79,8 +79,8 @@ record KeyCourse(Map<Integer, Integer> owners, NavigableSet<Long> breaks) {
         after,
         changed.isEmpty()
             ? gap
-                + " They changed the state of no key in the chain, which therefore goes on across"
-                + " it."
+                + " They changed the state of no key in the chain. A fix might, so each key starts"
+                + " again there from production's state."
             : "%s They changed the state of %s in the chain, such as %s. Such a key starts again from production's state, so what a fix changes before the gap does not reach its later lines."
                 .formatted(
                     gap,

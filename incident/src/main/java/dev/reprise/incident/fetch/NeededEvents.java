@@ -3,7 +3,7 @@ package dev.reprise.incident.fetch;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.incident.fetch.ChainFetch.Seen;
-import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.EventId;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Frame;
@@ -21,9 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class NeededEvents {
    */
   static final int MOST = 16;
 
+  private static final int MOST_EPOCHS_TO_CONFIRM = 2_000;
   private static final int PIECES = 16;
   private static final long MOST_BYTES_OF_AN_EPOCH = 16 << 20;
 
@@ -109,13 +112,49 @@ final class NeededEvents {
     return needsOlderState;
   }
 
-  /** A bundle of the wanted and the needed events alone, or null if they give any other output. */
-  @Nullable Path excerpt() throws IOException, CannotVerify {
-    long first = chosen.firstKey();
-    List<Cell> cells =
-        needsOlderState ? keys.cellsAt(epochs.getFirst(), first) : keys.emptyCells(first);
-    return experiments.rerecorded(
-        write(cells, first, 0), "with the states that these events alone give");
+  /**
+   * Whether the outputs do change if just one of the earlier events is left out, for each of them.
+   * The search can't tell that, since a later event may have overwritten what it wrote.
+   */
+  Confirmation confirm(List<Seen> wanted) throws IOException {
+    try {
+      for (Seen event : earlier) {
+        if (reproduceWithout(event, wanted)) {
+          return Confirmation.REFUTED;
+        }
+      }
+      return Confirmation.CONFIRMED;
+    } catch (TooCostly _) {
+      return Confirmation.UNTRIED;
+    }
+  }
+
+  enum Confirmation {
+    CONFIRMED,
+    REFUTED,
+    UNTRIED
+  }
+
+  /** Runs every other event from the start of its epoch on. */
+  private boolean reproduceWithout(Seen left, List<Seen> wanted) throws IOException, TooCostly {
+    List<Long> span = epochs.subList(place(left.epoch()), place(chosen.lastKey()) + 1);
+    if (span.size() > MOST_EPOCHS_TO_CONFIRM) {
+      throw new TooCostly();
+    }
+    List<Long> unread = span.stream().filter(it -> !slices.containsKey(it)).toList();
+    var read = ReadAhead.of(unread, keys.window().epochsAtOnce(unread, 1), this::read);
+    for (long epoch : unread) {
+      Slice slice = affordable(read.next());
+      slices.put(epoch, slice);
+      spend(STEP_BYTES * slice.steps.size());
+    }
+    return reproduce(
+        keys.cellsAt(left.epoch()),
+        span,
+        (epoch, number) -> epoch != left.epoch() || number != left.number(),
+        it ->
+            wanted.stream()
+                .anyMatch(own -> own.epoch() == it.epoch() && own.number() == it.number()));
   }
 
   private void choose(Seen event) {
@@ -199,20 +238,35 @@ final class NeededEvents {
 
   /** Runs the chosen events from an epoch on, and that epoch's others below a number. */
   private boolean reproduce(List<Cell> cells, long from, long below) throws IOException, TooCostly {
+    return reproduce(
+        cells,
+        List.copyOf(chosen.tailMap(from).keySet()),
+        (epoch, number) -> isChosen(epoch, number) || (epoch == from && number < below),
+        it -> isChosen(it.epoch(), it.number()));
+  }
+
+  /** Runs the events of some epochs that are {@code taken}, by their epoch and number. */
+  private boolean reproduce(
+      List<Cell> cells, List<Long> span, BiPredicate<Long, Long> taken, Predicate<EventId> checked)
+      throws IOException, TooCostly {
     for (Cell cell : cells) {
       spent += cell.value() == null ? 0 : cell.value().length;
       spent += cell.parts().stream().mapToLong(it -> it.bytes().length).sum();
     }
-    for (long epoch : chosen.tailMap(from).keySet()) {
-      spent += STEP_BYTES * slice(epoch).steps.size();
+    for (long epoch : span) {
+      spend(STEP_BYTES * slice(epoch).steps.size());
     }
+    Path file = write(cells, span, taken);
+    boolean reproduced = experiments.reproduce(file, checked);
+    Files.delete(file);
+    return reproduced;
+  }
+
+  private void spend(long bytes) throws TooCostly {
+    spent += bytes;
     if (spent > MOST_BYTES) {
       throw new TooCostly();
     }
-    Path file = write(cells, from, below);
-    boolean reproduced = experiments.reproduce(file, it -> isChosen(it.epoch(), it.number()));
-    Files.delete(file);
-    return reproduced;
   }
 
   private boolean isChosen(long epoch, long number) {
@@ -220,16 +274,13 @@ final class NeededEvents {
     return numbers != null && numbers.contains(number);
   }
 
-  private Path write(List<Cell> cells, long from, long below) throws IOException {
+  private Path write(List<Cell> cells, List<Long> span, BiPredicate<Long, Long> taken)
+      throws IOException {
     Path file = scratch.file(".bundle");
     try (var out = new BundleWriter(file)) {
-      for (long epoch : chosen.tailMap(from).keySet()) {
+      for (long epoch : span) {
         Slice slice = requireNonNull(slices.get(epoch));
-        Predicate<Step> kept =
-            it ->
-                it.events() > 0
-                    && (isChosen(epoch, it.firstEvent())
-                        || (epoch == from && it.firstEvent() < below));
+        Predicate<Step> kept = it -> it.events() > 0 && taken.test(epoch, it.firstEvent());
         var writer = new KeySlice(slice.opening, out);
         writer.add(
             slice.steps.reversed().stream()
@@ -240,7 +291,7 @@ final class NeededEvents {
         writer.close(Frame.Closing.EARLY);
       }
       out.addAll(cells);
-      out.commit(keys.contents(from, chosen.lastKey(), out.events()), null);
+      out.commit(keys.contents(span.getFirst(), span.getLast(), out.events()), null);
     }
     return file;
   }
@@ -248,22 +299,32 @@ final class NeededEvents {
   private Slice slice(long epoch) throws IOException, TooCostly {
     Slice slice = slices.get(epoch);
     if (slice == null) {
-      KeyEpochs.Candidates candidates = keys.candidates(epoch);
-      if (candidates.bytes() > MOST_BYTES_OF_AN_EPOCH) {
-        throw new TooCostly();
-      }
-      KeyEpochs.Opened opened = keys.open(candidates);
-      List<Plan.Route> routes = opened.opening().plan().routes(opened.opening().task());
-      slice = new Slice(opened.opening(), new ArrayList<>(), new ArrayList<>());
-      while (opened.segments().hasNext()) {
-        KeyEpochs.Read read = opened.segments().next().read();
-        slice.events.addAll(read.events());
-        for (Step step : read.steps()) {
-          slice.steps.addAll(step.singly(routes));
-        }
-      }
+      slice = affordable(read(epoch));
       slices.put(epoch, slice);
     }
     return slice;
+  }
+
+  private static Slice affordable(Optional<Slice> slice) throws TooCostly {
+    return slice.orElseThrow(TooCostly::new);
+  }
+
+  /** Empty if the epoch is too large. */
+  private Optional<Slice> read(long epoch) throws IOException {
+    KeyEpochs.Candidates candidates = keys.candidates(epoch);
+    if (candidates.bytes() > MOST_BYTES_OF_AN_EPOCH) {
+      return Optional.empty();
+    }
+    KeyEpochs.Opened opened = keys.open(candidates);
+    List<Plan.Route> routes = opened.opening().plan().routes(opened.opening().task());
+    var slice = new Slice(opened.opening(), new ArrayList<>(), new ArrayList<>());
+    while (opened.segments().hasNext()) {
+      KeyEpochs.Read read = opened.segments().next().read();
+      slice.events.addAll(read.events());
+      for (Step step : read.steps()) {
+        slice.steps.addAll(step.singly(routes));
+      }
+    }
+    return Optional.of(slice);
   }
 }

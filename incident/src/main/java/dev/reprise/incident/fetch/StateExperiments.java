@@ -61,16 +61,6 @@ final class StateExperiments implements Closeable {
     return reproduced;
   }
 
-  /**
-   * The bundle with the states that its own events give. Null unless each output is production's,
-   * and no timer of its own adds one.
-   */
-  @Nullable Path rerecorded(Path file, String how) throws IOException, CannotVerify {
-    return agree(file, StateExperiments::isSame)
-        ? Rerecording.of(file, new Answers().givenTo(code()), how, scratch)
-        : null;
-  }
-
   private static boolean isSame(Pairing.Pair pair) {
     return pair.is() != null && !pair.outputsDiffer(_ -> true);
   }

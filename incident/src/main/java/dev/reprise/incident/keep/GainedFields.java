@@ -34,10 +34,10 @@ import java.util.stream.Collectors;
 import org.apache.avro.Schema;
 
 /**
- * Lets an approved file outlive fields that records have gained since: it vouches for those that it
- * has. A map that has gained a key is no such case, so only an object that has exactly the fields
- * of one of the code's records may have more than was approved. Nor is a field that production had
- * there: the fix removed it, and the test must notice if it comes back.
+ * Lets an approved file of release 0.7.0 or earlier outlive fields that records have gained since:
+ * it vouches for those that it has. A map that has gained a key is no such case, so only an object
+ * that has exactly the fields of one of the code's records may have more than was approved. Nor is
+ * a field that production had there: the fix removed it, and the test must notice if it comes back.
  */
 public final class GainedFields {
   /** The place of every state. An output's is its destination, which can't have this name. */
@@ -62,6 +62,9 @@ public final class GainedFields {
   static GainedFields of(Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
       throws IOException {
     var gained = new GainedFields();
+    if (bundle.isStrict()) {
+      return gained;
+    }
     Frame.Opening last = null;
     try (ChainParts parts = ChainParts.of(bundle, scratch)) {
       for (Bundle part : parts.all()) {

@@ -8,7 +8,8 @@ import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
-import dev.reprise.replay.EventId;
+import dev.reprise.replay.Comparability;
+import dev.reprise.replay.Premise;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.UnrecordedNeeds;
@@ -19,7 +20,9 @@ import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.FieldPaths;
+import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.WholeHashes;
+import dev.reprise.replay.verify.WideChains;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +50,7 @@ public final class Keeper {
    *
    * @param test the name of its class
    * @param bytes of all the files
+   * @param premise which real run its approved lines are of
    * @param failure how it fails on production's code
    * @param byParameters whether the parameters that it sets are the whole fix
    * @param failsOnSilence whether it fails on code that emits nothing, as all but a crash's must
@@ -60,6 +64,7 @@ public final class Keeper {
       List<String> files,
       long bytes,
       String scope,
+      String premise,
       String failure,
       boolean byParameters,
       boolean failsOnSilence,
@@ -73,6 +78,7 @@ public final class Keeper {
       List<String> lines = new ArrayList<>();
       lines.add(String.format(Locale.ROOT, "kept %s as %s (%,d bytes):", scope, test, bytes));
       files.forEach(file -> lines.add("  " + file));
+      lines.add("It approves what the fix gives " + premise + ".");
       lines.add(
           byParameters
               ? "The test passes with the parameters that it sets, and fails on production's code"
@@ -82,8 +88,8 @@ public final class Keeper {
       lines.add(
           failsOnSilence
               ? "It also fails on code that emits nothing."
-              : "The fix emits nothing for this event, so the test shows only that it no longer"
-                  + " throws, and what state it leaves.");
+              : "The fix emits nothing for this event, so the test shows only that it does not"
+                  + " throw, and what state it leaves.");
       lines.add("Committing it puts this production data into git:");
       productionData.forEach(item -> lines.add("  - " + item));
       if (!disguised.isEmpty()) {
@@ -140,6 +146,13 @@ public final class Keeper {
     return keep(file, fixedJar, project, new Options(name, List.of(), null), Progress.NONE);
   }
 
+  /** As the longest form, with no store. */
+  public static Kept keep(
+      Path file, @Nullable Path fixedJar, Path project, Options options, Progress progress)
+      throws CannotVerify {
+    return keep(file, fixedJar, project, options, WideChains.NONE, progress);
+  }
+
   /**
    * Writes a test, a small bundle without code, and the approved output. It replaces no file.
    *
@@ -147,7 +160,12 @@ public final class Keeper {
    * @throws CannotVerify if the test would not fail before the fix and pass after it
    */
   public static Kept keep(
-      Path file, @Nullable Path fixedJar, Path project, Options options, Progress progress)
+      Path file,
+      @Nullable Path fixedJar,
+      Path project,
+      Options options,
+      WideChains store,
+      Progress progress)
       throws CannotVerify {
     String name = options.name;
     if (!Files.isDirectory(project)) {
@@ -157,18 +175,48 @@ public final class Keeper {
       throw new IllegalArgumentException(
           "'" + name + "' can't name a test: use a letter, then letters, digits, '-' or '_'");
     }
-    try (Bundle bundle = Bundle.open(file);
-        var scratch = new Scratch();
+    try (Bundle fetched = Bundle.open(file);
+        var scratch = new Scratch()) {
+      Answers given = Answers.of(options.answers).set(options.parameters);
+      UnrecordedNeeds.allowFor(fetched, fixedJar, given, scratch);
+      Comparability.check(fetched, fixedJar, given, scratch);
+      Replay.Completed completed = Replay.complete(file, fixedJar, given, false, store, scratch);
+      return keep(
+          completed, fetched.contents(), fixedJar, given, project, options, scratch, progress);
+    } catch (IllegalArgumentException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  private static Kept keep(
+      Replay.Completed events,
+      Contents fetched,
+      @Nullable Path fixedJar,
+      Answers given,
+      Path project,
+      Options options,
+      Scratch scratch,
+      Progress progress)
+      throws IOException, CannotVerify {
+    try (Bundle bundle = Bundle.open(events.bundle());
+        ChainParts parts = ChainParts.of(bundle, scratch);
         Code buggy = Code.of(bundle, scratch);
         Code fixed = Code.of(fixedJar, bundle, scratch)) {
-      Answers given = Answers.of(options.answers).set(options.parameters);
-      UnrecordedNeeds.allowFor(bundle, fixedJar, given, scratch);
       var shrinker =
           new Shrinker(
-              Answers.of(options.answers).givenTo(buggy), given.givenTo(fixed), scratch, progress);
+              Answers.of(options.answers).givenTo(buggy),
+              given.givenTo(fixed),
+              false,
+              scratch,
+              progress);
+      Shrinker.Cut cut;
       Shrinker.Shrunk shrunk;
       try (Bundle exact = Bundle.open(WholeHashes.copy(bundle, buggy, scratch).file())) {
-        shrunk = shrinker.shrink(exact);
+        cut = shrinker.shrink(exact, fetched);
+        shrunk = cut.test();
+        shrinker = shrunk.failsOnSilence() ? shrinker : shrinker.allowingSilence();
         if (buggy.hasOlder()) {
           shrinker.checkFailsOn(
               Answers.of(options.answers)
@@ -196,10 +244,11 @@ public final class Keeper {
       try (Bundle small = Bundle.open(shrunk.file())) {
         var test =
             new TestSource(
-                name == null ? defaultName(small.contents()) : name,
+                options.name == null ? defaultName(small.contents()) : options.name,
                 PipelineChoice.resolve(fixed.get(), parametersOf(small, scratch)).getClass(),
                 options.script(),
                 small.contents(),
+                Premise.of(List.of(parts.all().get(cut.part())), parts),
                 shrunk.byState(),
                 shrunk.causes(),
                 shrunk.second(),
@@ -213,17 +262,12 @@ public final class Keeper {
             test,
             shrunk,
             fixedJar == null,
-            bundle.contents(),
             small,
             options.disguised,
-            textsLeft,
+            todo(project, Review.of(cut, parts, fetched, small.contents(), events), textsLeft),
             project,
             scratch);
       }
-    } catch (IllegalArgumentException e) {
-      throw e;
-    } catch (IOException | RuntimeException e) {
-      throw new CannotVerify(e);
     }
   }
 
@@ -268,10 +312,9 @@ public final class Keeper {
       TestSource test,
       Shrinker.Shrunk shrunk,
       boolean byParameters,
-      Contents fetched,
       Bundle small,
       List<String> disguised,
-      List<String> textsLeft,
+      List<String> todo,
       Path project,
       Scratch scratch)
       throws IOException, CannotVerify {
@@ -310,6 +353,7 @@ public final class Keeper {
         files.keySet().stream().map(Path::toString).toList(),
         bytes,
         small.contents().scope(),
+        test.premise(),
         before.thrown() != null
             ? "it throws " + before.thrown()
             : before.differenceFrom(approved, shrunk.byState()).orElseThrow(),
@@ -318,7 +362,7 @@ public final class Keeper {
         shrunk.causes(),
         productionData(small, approved.size(), second, scratch),
         disguised,
-        todo(project, fetched, small.contents(), textsLeft));
+        todo);
   }
 
   private static List<String> productionData(
@@ -384,8 +428,8 @@ public final class Keeper {
             tables);
   }
 
-  private static List<String> todo(
-      Path project, Contents fetched, Contents kept, List<String> textsLeft) throws IOException {
+  private static List<String> todo(Path project, List<String> review, List<String> textsLeft)
+      throws IOException {
     List<String> todo = new ArrayList<>();
     if (!textsLeft.isEmpty()) {
       todo.add(
@@ -396,18 +440,7 @@ public final class Keeper {
                   ? ", and " + (textsLeft.size() - TEXTS_SHOWN) + " more."
                   : "."));
     }
-    if (fetched.output() != null
-        && kept.output() == null
-        && EventId.parse(fetched.output().id()) == null) {
-      todo.add(
-          "Check that this is the right fix: it changes other events, but no output of %s, which the bundle was fetched for."
-              .formatted(fetched.output().id()));
-    }
-    if (fetched.chain() != null) {
-      fetched.chain().limits().stream()
-          .filter(it -> it.contains("unknown") || it.contains("older than the captures"))
-          .forEach(it -> todo.add("Review the approved lines. " + it));
-    }
+    todo.addAll(review);
     Path pom = project.resolve("pom.xml");
     if (!Files.exists(pom)
         || !new String(Files.readAllBytes(pom), UTF_8).contains("reprise-junit")) {

@@ -9,6 +9,7 @@ import dev.reprise.replay.NoChangeHint;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,9 +17,30 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts a bundle down to a small test that tells a bug from its fix, and both from silence. */
+/**
+ * Cuts a bundle down to a small test that tells a bug from its fix, and both from silence.
+ *
+ * @param mayBeSilent whether a test will do in which the fix emits nothing
+ */
 record Shrinker(
-    Answers.Supplied buggy, Answers.Supplied fixed, Scratch scratch, Progress progress) {
+    Answers.Supplied buggy,
+    Answers.Supplied fixed,
+    boolean mayBeSilent,
+    Scratch scratch,
+    Progress progress) {
+  /**
+   * A test, and where in the whole bundle it comes from.
+   *
+   * @param part the one that has its last event
+   * @param spoils whether the fix changes any state there
+   * @param unverified the operators of which it can approve nothing
+   */
+  record Cut(Shrunk test, int part, boolean spoils, List<String> unverified) {}
+
+  Shrinker allowingSilence() {
+    return new Shrinker(buggy, fixed, true, scratch, progress);
+  }
+
   /**
    * A bundle without code, and what each version does with it.
    *
@@ -40,25 +62,38 @@ record Shrinker(
     }
   }
 
-  Shrunk shrink(Bundle bundle) throws IOException, CannotVerify {
+  /** {@code fetched} is what the user gave, which {@code bundle} may have replaced. */
+  Cut shrink(Bundle bundle, Contents fetched) throws IOException, CannotVerify {
     if (bundle.contents().crash() != null) {
       Path file = scratch.file(".bundle");
       bundle.copyTo(file, null);
-      return confirm(new SubsetSearch.Found(file, null), bundle);
+      // Its bundle has no other event, and the fix may rightly emit nothing for that one.
+      return new Cut(
+          allowingSilence().confirm(new SubsetSearch.Found(file, null), fetched),
+          0,
+          false,
+          List.of());
     }
     try (ChainParts parts = ChainParts.of(bundle, scratch)) {
       var suspects = new SuspectEvents(bundle.contents());
-      String thrown =
-          EventChanges.compare(parts, null, fixed, scratch, progress, suspects).thrown();
-      if (thrown != null) {
-        throw new CannotVerify("the fixed code throws " + thrown);
+      EventChanges.Ran ran =
+          EventChanges.compare(parts, buggy, false, fixed, scratch, progress, suspects);
+      if (ran.thrown() != null) {
+        throw new CannotVerify("the fixed code throws " + ran.thrown());
       }
       var excerpt = new Excerpt(bundle.contents(), scratch);
       for (SuspectEvents.Target target : suspects.targets()) {
         var search = new WitnessedSearch(this, parts, suspects, excerpt, target);
         SubsetSearch.Found found = search.run();
-        if (found != null) {
-          return confirm(found, bundle);
+        Shrunk test = found == null ? null : confirm(found, fetched);
+        if (test == null
+            && target.evidence() == SuspectEvents.Evidence.STATE
+            && endsBeforeItsOperator(parts.all(), target.part())) {
+          // The lines that this state spoils lie beyond a stretch that the chain lacks.
+          test = allowingSilence().confirm(search.ofTheStateAlone(), fetched);
+        }
+        if (test != null) {
+          return new Cut(test, target.part(), suspects.spoilsIn(target.part()), ran.unverified());
         }
         Optional<Voice> silent = search.unwitnessed();
         if (silent.isPresent()) {
@@ -71,14 +106,21 @@ record Shrinker(
                   .formatted(target.id()));
         }
       }
-      throw changesNothing(bundle);
+      throw ran.doubt() == null ? changesNothing(fetched) : new CannotVerify(ran.doubt());
     }
   }
 
-  private static CannotVerify changesNothing(Bundle bundle) {
+  private static boolean endsBeforeItsOperator(List<Bundle> parts, int part) {
+    Contents own = parts.get(part).contents();
+    return parts.stream()
+        .map(Bundle::contents)
+        .anyMatch(it -> it.operator().equals(own.operator()) && it.firstEpoch() > own.lastEpoch());
+  }
+
+  private static CannotVerify changesNothing(Contents fetched) {
     return new CannotVerify(
         "the fix changes no output and no final state in %s, so a test of it would pass without the fix. %s"
-            .formatted(bundle.contents().scope(), NoChangeHint.of(bundle.contents())));
+            .formatted(fetched.scope(), NoChangeHint.of(fetched)));
   }
 
   private static CannotVerify emitsNothing(
@@ -95,14 +137,15 @@ record Shrinker(
                 voice.operator().equals(target.id().operator()) ? target.id().task() : "N"));
   }
 
-  private Shrunk confirm(SubsetSearch.Found found, Bundle whole) throws IOException, CannotVerify {
+  private Shrunk confirm(SubsetSearch.Found found, Contents fetched)
+      throws IOException, CannotVerify {
     SecondStep second = found.second();
     if (second != null) {
       second = SecondStep.of(bare(second.file(), List.of(fixed)), fixed, scratch);
     }
     Shrunk shrunk = tells(bare(found.file(), List.of(buggy, fixed)), second);
     if (shrunk == null) {
-      throw changesNothing(whole);
+      throw changesNothing(fetched);
     }
     return shrunk;
   }
@@ -169,8 +212,7 @@ record Shrinker(
               .silenced(bundle.contents().operator())
               .differenceFrom(approved, byState)
               .isPresent();
-      // A crash's bundle has no other event, and its fix may rightly emit nothing for that one.
-      return failsOnSilence || crash
+      return failsOnSilence || mayBeSilent
           ? new Shrunk(file, before, after, causes, byState, failsOnSilence, second)
           : null;
     }
@@ -182,7 +224,8 @@ record Shrinker(
    */
   void checkFailsOn(Answers.Supplied newest, Shrunk test, Bundle whole)
       throws IOException, CannotVerify {
-    if (new Shrinker(newest, fixed, scratch, progress).tells(test.file, test.second) == null
+    if (new Shrinker(newest, fixed, mayBeSilent, scratch, progress).tells(test.file, test.second)
+            == null
         && !Transcript.of(whole, newest, scratch)
             .outputs()
             .equals(Transcript.of(whole, fixed, scratch).outputs())) {

@@ -185,6 +185,11 @@ final class SuspectEvents implements EventChanges.Listener {
     return targets.values();
   }
 
+  /** Whether the fix leaves any key of a part with another state. */
+  boolean spoilsIn(int part) {
+    return all.stream().anyMatch(it -> it.part == part && it.spoils);
+  }
+
   Suspect at(Target target) {
     return all.get(target.index);
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param name has only letters, digits, '-' and '_'
  * @param definition the pipeline's class, in whose package the test goes
  * @param script the path in the project of the script that the class was compiled from, if it was
+ * @param premise which real run the approved lines are of
  * @param causes the ids of the events just after which the state is approved
  */
 record TestSource(
@@ -24,6 +25,7 @@ record TestSource(
     Class<?> definition,
     @Nullable String script,
     Contents contents,
+    String premise,
     boolean byState,
     List<String> causes,
     @Nullable SecondStep second,
@@ -76,7 +78,10 @@ record TestSource(
     %simport org.junit.jupiter.api.DisplayName;
     import org.junit.jupiter.api.Test;
 
-    /** Replays a production incident. Run with -D%s=true to approve a change in its output. */
+    /**
+     * Replays a production incident, %s.
+     * Run with -D%s=true to approve a change in its output.
+     */
     class %s {
       @Test
       @DisplayName(%s)
@@ -87,6 +92,7 @@ record TestSource(
         .formatted(
             inPackage.isEmpty() ? "" : "package " + inPackage + ";\n\n",
             script == null ? "" : "import dev.reprise.sql.compile.SqlScript;\n",
+            premise,
             Approval.FLAG,
             className(),
             literal(scope.substring(0, Math.min(scope.length(), 200))),

@@ -56,6 +56,11 @@ record WitnessedSearch(
     return null;
   }
 
+  /** The events that lead to the target, with no witness. */
+  SubsetSearch.Found ofTheStateAlone() throws IOException, CannotVerify {
+    return new SubsetSearch.Found(excerpt.write(read(wanted(List.of(), 0)), null), null);
+  }
+
   /**
    * A voice that the fix removes, and that it uses on no record of the same route in the bundle.
    */

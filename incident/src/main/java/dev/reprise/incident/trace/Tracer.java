@@ -118,12 +118,20 @@ final class Tracer {
           EventId id = EventId.parse(writer.id());
           List<Lineage.Cause> causes = causes(last(events.size(), it -> it.id().equals(id)), notes);
           causes.forEach(it -> shown.add(it.event().id()));
-          branches.add(new Lineage.Branch(reader.event().id(), needs != null, causes));
+          branches.add(
+              new Lineage.Branch(reader.event().id(), needs != null && wasTried(reader), causes));
           waiting.addAll(causes);
         }
       }
     }
     return branches;
+  }
+
+  private boolean wasTried(Lineage.Cause reader) {
+    Contents.Depth depth = Objects.requireNonNull(contents.chain()).depth();
+    return depth == null
+        || depth.untried() == null
+        || !depth.untried().contains(reader.event().id());
   }
 
   /** The search ran some events together, and so has the needs of them all for each. */

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param changed how many events differ
  * @param carried how many others only kept a state that already differed
  * @param thrown each exception that the code threw, which ended a task's replay
+ * @param unverified the operators behind a change whose own changes the chain can't show
  * @param fetchedFor the id that the bundle was fetched for
  * @param focus what changes in that event, if anything does
  * @param line what that does to the very line, if the bundle was fetched for one
@@ -41,6 +42,7 @@ public record ChangeTally(
     long carried,
     List<Row> rows,
     List<String> thrown,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unverified,
     @Nullable String fetchedFor,
     @Nullable EventChange focus,
     @Nullable Line line) {
@@ -48,7 +50,9 @@ public record ChangeTally(
     UNCHANGED,
     CHANGED,
     /** Its event wrote several lines to that output, and some of them change. */
-    PERHAPS_CHANGED;
+    PERHAPS_CHANGED,
+    /** Its operator is behind a change, and the chain lacks some of its input. */
+    UNVERIFIED;
 
     private static Line of(OutputId id, HandledEvent was, EventChange change) {
       String output = was.writes().routes().get(id.route()).target();
@@ -122,6 +126,7 @@ public record ChangeTally(
 
     private final Map<List<String>, Row> rows = new LinkedHashMap<>();
     private final List<String> thrown = new ArrayList<>();
+    private final List<String> unverified = new ArrayList<>();
     private final Contents.@Nullable Focus fetchedFor;
     private final @Nullable String focusId;
     private @Nullable EventChange focus;
@@ -206,6 +211,11 @@ public record ChangeTally(
     synchronized void ran(EventChanges.Ran ran) {
       events += ran.events();
       skipped += ran.skipped();
+      unverified.addAll(ran.unverified());
+      if (fetchedFor != null && unverified.contains(EventId.of(fetchedFor).operator())) {
+        focus = null;
+        line = Line.UNVERIFIED;
+      }
       if (ran.thrown() != null) {
         thrown.add(ran.thrown());
       }
@@ -219,6 +229,7 @@ public record ChangeTally(
           carried,
           List.copyOf(rows.values()),
           List.copyOf(thrown),
+          List.copyOf(unverified),
           fetchedFor == null ? null : fetchedFor.id(),
           focus,
           line);
@@ -249,12 +260,17 @@ public record ChangeTally(
     if (thrown.size() > THROWN_SHOWN) {
       lines.add("It throws " + Plurals.of(thrown.size() - THROWN_SHOWN, "more time") + ".");
     }
+    if (!unverified.isEmpty()) {
+      lines.add(
+          "The results of %s are unverified and left out. They lie behind a change, and the chain does not have all that leads there from one epoch on."
+              .formatted(String.join(" and ", unverified)));
+    }
     // What is wrong about an input usually lies in the events that it led to.
     if (fetchedFor != null && (focus != null || EventId.parse(fetchedFor) == null)) {
       String finding =
           focus != null
               ? switch (Objects.requireNonNullElse(line, Line.CHANGED)) {
-                case CHANGED -> "It changes %s, which the bundle was fetched for:";
+                case CHANGED, UNVERIFIED -> "It changes %s, which the bundle was fetched for:";
                 case UNCHANGED ->
                     "It does not change %s, which the bundle was fetched for, but only the event"
                         + " that wrote it:";
@@ -262,7 +278,7 @@ public record ChangeTally(
                     "It changes only some of the lines that were written with %s, which the bundle"
                         + " was fetched for:";
               }
-              : skipped == 0
+              : skipped == 0 && line != Line.UNVERIFIED
                   ? "It does not change %s, which the bundle was fetched for."
                   : "It is not known whether it changes %s, which the bundle was fetched for.";
       lines.add(finding.formatted(fetchedFor));

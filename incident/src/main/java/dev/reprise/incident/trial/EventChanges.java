@@ -59,7 +59,8 @@ public final class EventChanges {
       Ran ran =
           compare(
               parts,
-              parts.events() <= EVENTS_WITH_STATES ? production : null,
+              production,
+              parts.events() <= EVENTS_WITH_STATES,
               answers.givenTo(code),
               scratch,
               progress,
@@ -82,18 +83,21 @@ public final class EventChanges {
    * @param thrown what the code threw, and on which event
    * @param divergence the last part's first, which may lie in no one event, as a watermark's does
    * @param doubt as {@link Rerun#doubt}
+   * @param unverified the operators whose changes were left out, as a real run may have others
    */
   public record Ran(
       long events,
       long skipped,
       @Nullable String thrown,
       @Nullable Divergence divergence,
-      @Nullable String doubt) {}
+      @Nullable String doubt,
+      List<String> unverified) {}
 
-  /** With {@code production}, states are compared field by field, and otherwise by fingerprint. */
+  /** {@code byField} compares states with {@code production}'s, and not only by fingerprint. */
   public static Ran compare(
       ChainParts parts,
       @Nullable Supplier<PipelineDefinition> production,
+      boolean byField,
       Supplier<PipelineDefinition> code,
       Scratch scratch,
       Progress progress,
@@ -104,11 +108,15 @@ public final class EventChanges {
     List<Pairing.Pair> found = new ArrayList<>();
     long events = 0;
     try (var after =
-            new Rerun(parts, code, scratch, production == null ? Rerun.NO_STATES : Rerun.ALL_STATES)
+            new Rerun(
+                    parts,
+                    code,
+                    scratch,
+                    production == null || !byField ? Rerun.NO_STATES : Rerun.ALL_STATES)
                 .within(StateBudget.fromTheStart())
                 .against(production);
         var before =
-            production == null
+            production == null || !byField
                 ? null
                 : new Rerun(parts, production, scratch, Rerun.ALL_STATES)
                     .within(StateBudget.fromTheStart())) {
@@ -123,7 +131,7 @@ public final class EventChanges {
         pairs.addAll(round.endsEpoch() && after.failure() == null ? pairing.rest() : List.of());
         for (Pairing.Pair pair : pairs) {
           events += pair.was() == null ? 0 : 1;
-          if (pair.differs()) {
+          if (pair.differs() && !after.unverified().contains(pair.either().log().operator())) {
             found.add(pair);
           }
         }
@@ -148,7 +156,8 @@ public final class EventChanges {
                       ? ". Give the answer with --answers FILE"
                       : ""),
           after.divergence(),
-          after.doubt());
+          after.doubt(),
+          List.copyOf(after.unverified()));
     }
   }
 }

@@ -4,6 +4,7 @@ import static dev.reprise.api.Aggregate.count;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.Windows;
@@ -13,13 +14,13 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.verify.Replay;
-import dev.reprise.replay.verify.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,12 +68,12 @@ class ChangedSpreadingTest {
 
   @ParameterizedTest
   @CsvSource({"'', ann", "'', bob", "bob, ''"})
-  void theSameResultsAreIdentical(String was, String is) throws Exception {
-    Verdict verdict =
-        Replay.judge(chain(was), null, new Answers().set(Map.of("hot", is)), null, (_, _) -> wide)
-            .verdict();
+  void theSameResultsMatch(String was, String is) throws Exception {
+    Replay.Judged judged =
+        Recording.judge(chain(was), new Answers().set(Map.of("hot", is)), null, (_, _, _) -> wide);
 
-    assertThat(verdict.verdict()).as("%s", verdict).isEqualTo(Verdict.Outcome.IDENTICAL);
+    assertThat(judged.changesNothingOfItsOwn()).as("%s", judged.verdict()).isTrue();
+    assertThat(judged.verdict().toString()).doesNotContain("The chain lacks");
   }
 
   @ParameterizedTest
@@ -85,12 +86,24 @@ class ChangedSpreadingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', ann", "bob, ''", "ann, ''", "ann, bob", "bob, ann"})
+  @CsvSource({"'', ann", "bob, ''", "ann, ''", "ann, bob"})
   void aFixThatChangesItTooIsKept(String was, String is, @TempDir Path project) throws Exception {
     var options = new Keeper.Options(null, List.of(), null, Map.of("hot", is, "extra", "0"));
-    Keeper.Kept kept = Keeper.keep(chain(was), null, project, options, Progress.NONE);
+    Keeper.Kept kept =
+        Keeper.keep(chain(was), null, project, options, (_, _, _) -> wide, Progress.NONE);
 
     assertThat(Path.of(kept.files().get(2))).content().contains("\"payments\":3");
+  }
+
+  /** The line then comes of events of the adder that production never had. */
+  @Test
+  void aFixThatSpreadsTheLinesKeyInPlaceOfAnotherIsRefused(@TempDir Path project) throws Exception {
+    var options = new Keeper.Options(null, List.of(), null, Map.of("hot", "ann", "extra", "0"));
+    Path chain = chain("bob");
+
+    assertThatThrownBy(
+            () -> Keeper.keep(chain, null, project, options, (_, _, _) -> wide, Progress.NONE))
+        .hasMessageContaining("no test could be cut");
   }
 
   @ParameterizedTest

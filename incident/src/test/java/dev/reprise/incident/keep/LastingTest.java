@@ -97,8 +97,8 @@ class LastingTest {
         .isEqualTo(Files.readAllLines(Path.of(kept.files().get(2))));
 
     Path chain = run.fetch(new Selection.Chain(line, null, Selection.Chain.Width.CHEAP));
-    assertThat(Replay.run(chain, Recording.jar(dir, Tariffs.Renamed.class), null).verdict())
-        .isEqualTo(Verdict.Outcome.IDENTICAL);
+    assertThat(Replay.run(chain, Recording.jar(dir, Tariffs.Renamed.class), null).detail())
+        .startsWith("this code reads new-in in place of in");
   }
 
   @Test

@@ -137,10 +137,11 @@ class SoundnessTest {
   }
 
   @Test
-  void aTestOfAvroOutlivesANewField() throws Exception {
+  void aTestOfAvroFailsOnANewFieldAndNamesIt() throws Exception {
     Keeper.Kept kept = keep(run.fetch(new Selection.Task("in", 1, 1, 0)), "avro");
 
     assertThat(failure(kept, "")).isPresent();
-    assertThat(failure(kept, "avro,wider")).isEmpty();
+    assertThat(failure(kept, "avro")).isEmpty();
+    assertThat(failure(kept, "avro,wider").orElseThrow()).contains("record.currency");
   }
 }

@@ -42,7 +42,17 @@ class TestSourceTest {
     try (var loader = new URLClassLoader(new URL[] {dir.toUri().toURL()})) {
       Class<?> pipeline = loader.loadClass("shop." + name);
       var test =
-          new TestSource("total", pipeline, null, contents, false, List.of(), null, null, Map.of());
+          new TestSource(
+              "total",
+              pipeline,
+              null,
+              contents,
+              "as if deployed at epoch 1",
+              false,
+              List.of(),
+              null,
+              null,
+              Map.of());
       compile(test.path(), test.text());
     }
   }

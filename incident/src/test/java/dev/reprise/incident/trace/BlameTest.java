@@ -9,6 +9,7 @@ import dev.reprise.replay.Selection;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Reminders;
+import dev.reprise.replay.sample.TravelCards;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,6 +86,25 @@ class BlameTest {
       assertThat(lineage.causes().get(1).alternatives()).containsExactly("ledger.0.a1.e1.n0");
       assertThat(lineage.toString()).contains("Equal records were sent by several events");
     }
+  }
+
+  @Test
+  void aWriteThatWasOverwrittenIsNotWhatALineDependsOn() throws Exception {
+    Set<String> all = Set.of("in", "values", "maps", "windows", "bill");
+    try (var run = new Recording(dir, 1, TravelCards.class).start(1, all)) {
+      feed(run, 1, "own", 1, -7).commit();
+      run.feedLine(payment(2, -5) + "\n" + payment(3, -7)).commitAfter(4);
+      feed(run, 4, "own", 4, 1).commitAfter(3).stop();
+
+      assertThat(trace(run, "\"a4\"").branches())
+          .noneMatch(Lineage.Branch::needed)
+          .anySatisfy(
+              it -> assertThat(it.causes().getLast().event().input()).contains("\"id\":3,"));
+    }
+  }
+
+  private static String payment(long id, int amount) {
+    return new String(Json.bytes(new Bank.Payment(id, "a", "own", id, amount)), UTF_8);
   }
 
   /** A copy of the list for each event would take over 10 GB. */

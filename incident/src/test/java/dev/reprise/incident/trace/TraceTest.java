@@ -50,6 +50,7 @@ class TraceTest {
   private static Recording run;
   private static Finder.Match wrong;
   private static Path chain;
+  private static Path wide;
   private static Path waived;
 
   @BeforeAll
@@ -66,6 +67,7 @@ class TraceTest {
     run.commit().stop();
     wrong = run.find("{\"id\":11,\"branch\"").getLast();
     chain = run.fetch(chainOf(wrong.id()));
+    wide = run.fetch(new Selection.Chain(wrong.id(), null, Selection.Chain.Width.ALL));
     waived = Recording.jar(dir, Fixes.Waived.class);
   }
 
@@ -161,11 +163,12 @@ class TraceTest {
         .endsWith("{\"id\":11,\"branch\":\"south\",\"total\":5}\n");
 
     List<EventChange> changes = new ArrayList<>();
-    ChangeTally tally =
-        EventChanges.list(chain, waived, new Answers(), changes::add, Progress.NONE);
+    ChangeTally tally = EventChanges.list(wide, waived, new Answers(), changes::add, Progress.NONE);
     assertThat(changes)
         .extracting(EventChange::operator)
         .containsExactly("ledger", "ledger", "branches", "branches");
+    assertThat(EventChanges.list(chain, waived, new Answers(), _ -> {}, Progress.NONE).line())
+        .isEqualTo(ChangeTally.Line.UNVERIFIED);
     assertThat(tally.focus().toString())
         .contains(
             "changed input: total 782 -> 5",
@@ -175,7 +178,7 @@ class TraceTest {
 
   @Test
   void theKeptTestHasOnlyTheCauseAndItsPath() throws Exception {
-    Keeper.Kept kept = Keeper.keep(chain, waived, project, "fee");
+    Keeper.Kept kept = Keeper.keep(wide, waived, project, "fee");
 
     Path bundle = Path.of(kept.files().get(1));
     assertThat(kept.scope()).isEqualTo("4 events of ledger, branches in bank, epochs 1..11");
@@ -190,7 +193,7 @@ class TraceTest {
   void pseudonymsAreConsistentAndLeaveNoTrace() throws Exception {
     Keeper.Kept kept =
         Keeper.keep(
-            chain,
+            wide,
             waived,
             project,
             new Keeper.Options("fee", List.of("account", "branch"), null),

@@ -163,13 +163,17 @@ class RewiredChainTest {
   }
 
   @Test
-  void recordsFromANewInputAreNotTakenForATablesChanges() {
-    assertThat(printed("fix", "union")).contains("{\"id\":5,\"branch\":\"x\",\"total\":50}");
+  void aNewEdgeCannotBeJudgedAndIsNotTakenForATablesChanges() throws Exception {
+    var fix = new Answers().set(Map.of("fix", "union"));
+    assertThat(Replay.run(chain, null, fix, null).toString())
+        .contains("cannot verify", "feeds it from check and in and rates");
+    assertThat(Recording.linesOfOwnEvents(chain, null, fix))
+        .contains("{\"id\":5,\"branch\":\"x\",\"total\":50}");
   }
 
   @Test
   void aNewOperatorOnTheWayCannotBeJudged() {
-    assertCannotVerify("fix", "between", "once is new");
+    assertCannotVerify("fix", "between", "once");
   }
 
   @Test

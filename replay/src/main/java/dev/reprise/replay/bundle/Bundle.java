@@ -1,5 +1,6 @@
 package dev.reprise.replay.bundle;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.state.Cell;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -16,8 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** An open bundle, whose every byte has been checked. Reading it runs none of its code. */
 public final class Bundle implements Closeable {
+  /** The field that {@link #isStrict} goes by, beside those of the {@link Contents}. */
+  static final String STRICT = "strict";
+
+  /** What may follow the contents in their section. */
+  private record Inputs(Map<String, List<String>> urls) {}
+
   private final BundleFile file;
   private final Contents contents;
+  private final boolean strict;
 
   private Bundle(BundleFile file) throws IOException {
     this.file = file;
@@ -26,6 +35,7 @@ public final class Bundle implements Closeable {
       throw new Damaged("the bundle does not say what it holds");
     }
     this.contents = Json.parse(json, Contents.class);
+    this.strict = Json.parse(json, JsonNode.class).path(STRICT).asBoolean();
   }
 
   public static Bundle open(Path path) throws IOException {
@@ -40,6 +50,23 @@ public final class Bundle implements Closeable {
 
   public Contents contents() {
     return contents;
+  }
+
+  /**
+   * Whether a test of it is confined, and fails on a field that was not approved. Those of release
+   * 0.7.0 and earlier are not.
+   */
+  public boolean isStrict() {
+    return strict;
+  }
+
+  /** The URLs of a script's inputs that lead to its events. A kept test's bundle has none. */
+  public Map<String, List<String>> inputs() throws IOException {
+    try (var frames = file.read(Section.CONTENTS)) {
+      frames.next();
+      byte[] json = frames.next();
+      return json == null ? Map.of() : Json.parse(json, Inputs.class).urls();
+    }
   }
 
   /** Production's jar, which a kept test's bundle leaves out. */
@@ -111,12 +138,25 @@ public final class Bundle implements Closeable {
   }
 
   public void copyWith(Path path, List<byte[]> jars) throws IOException {
+    copyWith(path, jars, Map.of());
+  }
+
+  /** The same, with these as its {@link #inputs}. */
+  public void copyWith(Path path, List<byte[]> jars, Map<String, List<String>> inputs)
+      throws IOException {
     try (var out = new BundleFileWriter(path)) {
       for (Section section : List.of(Section.STEPS, Section.STATE, Section.CONTENTS)) {
         try (var from = file.read(section);
             var to = out.write(section)) {
           for (byte[] frame; (frame = from.next()) != null; ) {
             to.add(frame, frame.length);
+            if (section == Section.CONTENTS) {
+              break;
+            }
+          }
+          if (section == Section.CONTENTS && !inputs.isEmpty()) {
+            byte[] json = Json.bytes(new Inputs(inputs));
+            to.add(json, json.length);
           }
         }
       }

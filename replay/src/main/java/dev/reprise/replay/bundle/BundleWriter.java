@@ -1,5 +1,6 @@
 package dev.reprise.replay.bundle;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.state.Cell;
 import dev.reprise.store.Json;
@@ -87,7 +88,8 @@ public final class BundleWriter implements Closeable {
     if (code != null) {
       addJar(code);
     }
-    byte[] json = Json.bytes(contents);
+    byte[] json =
+        Json.bytes(Json.MAPPER.<ObjectNode>valueToTree(contents).put(Bundle.STRICT, true));
     write(Section.CONTENTS, json, json.length);
     endSection();
     return file.commit();

@@ -77,14 +77,9 @@ public record Contents(
     /** In {@link #omitted}, stands for events that were not counted. */
     public static final long UNCOUNTED = Integer.MAX_VALUE;
 
-    /** Whether it lacks some of its own keys' events, between its first epoch and its last. */
+    /** Whether its keys' state crosses events that it lacks, as in a trace or in release 0.7.0. */
     public boolean skipsEvents() {
       return depth != null && depth.skips;
-    }
-
-    /** As {@link Depth#partial}. */
-    public boolean mayLackTheCause() {
-      return depth != null && depth.partial;
     }
 
     /**
@@ -101,13 +96,13 @@ public record Contents(
           .formatted(operator);
     }
 
-    /** The limit of a chain that could not take all dropped lines. Replay looks for its words. */
+    /** The limit of a chain that could not take all dropped lines. */
     public static String lacksDroppedLines(String source, String operator) {
       return "The chain lacks some of the lines of %s that sent %s nothing, so it can't judge code that may let them through. Fetch it with --wide, or judge that code with try."
           .formatted(source, operator);
     }
 
-    /** The same limit for a keyed sender. Replay looks for its words. */
+    /** The same limit for a keyed sender. */
     public static String lacksSilentKeys(String sender, String operator) {
       return "The chain lacks the other keys of %s whose events sent %s nothing, so it can't judge code that may make them send. Fetch it with --wide, or judge that code with try."
           .formatted(sender, operator);
@@ -123,9 +118,14 @@ public record Contents(
    *     operators' epochs since the pipeline began
    * @param needed by an event's id, the earlier events of its operator without which production's
    *     code gives other outputs, for those events of which that is known
+   * @param untried those of them for which it cost too much to leave each earlier event out
    */
   public record Depth(
-      long firstCapture, boolean skips, boolean partial, Map<String, List<String>> needed) {}
+      long firstCapture,
+      boolean skips,
+      boolean partial,
+      Map<String, List<String>> needed,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> untried) {}
 
   /** Which events of the task or key the bundle has. */
   public enum Cut {

@@ -29,11 +29,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,27 +40,20 @@ import org.jspecify.annotations.Nullable;
  * keys something else, which only running them can show.
  */
 final class OmittedEvents implements Closeable {
-  /** A divergence stands without them, so one upstream waits for no more than so many. */
-  private static final long MOST_AFTER_A_CHANGE_UPSTREAM = 1_000_000;
+  /** They are read only if the pipeline had no more than so many events in the chain's epochs. */
+  private static final long MOST = 1_000_000;
 
-  /** Where the chain shows no change upstream, they are run only if that takes a moment. */
-  private static final long MOST_AFTER_A_CHANGE_DOWNSTREAM = 20_000;
+  /** If the chain shows a change only in its last operator, only if that takes a moment. */
+  private static final long MOST_AFTER_A_CHANGE_DOWNSTREAM = 100_000;
 
   private record Address(String operator, Bytes key) {}
 
-  /** Where the records go that the code sends otherwise than production's did. */
-  private enum Reach {
-    ELSEWHERE,
-    TOWARDS_THE_CHAIN,
-    INTO_THE_CHAIN
-  }
-
+  private final Bundle bundle;
   private final Contents contents;
   private final List<String> operators;
-  private final boolean skips;
   private final ChainParts chain;
   private final Scratch scratch;
-  private final Map<String, Long> counts = new TreeMap<>();
+  private final Set<String> lacking = new TreeSet<>();
 
   /** The chain's own events, and the parts that have each of its keys. */
   private final Set<EventId> events = new HashSet<>();
@@ -74,76 +64,33 @@ final class OmittedEvents implements Closeable {
     Contents.Chain noted = Objects.requireNonNull(bundle.contents().chain());
     this.contents = bundle.contents();
     this.operators = noted.operators();
-    this.skips = noted.skipsEvents();
+    this.bundle = bundle;
     this.chain = ChainParts.of(bundle, scratch);
     this.scratch = scratch;
-    if (noted.omitted() != null) {
-      counts.putAll(noted.omitted());
-      return;
-    }
-    Plan plan = openings(chain.all().getLast()).getLast().plan();
-    for (Plan.Operator operator : plan.operators()) {
-      String name = operator.name();
-      if (ChainParts.feeds(plan, operator, operators)
-          && !chain.hasWholeTasksOf(name)
-          && !chain.lacksKeysOf(name)) {
-        counts.put(name, Contents.Chain.UNCOUNTED);
-      }
-    }
+    Plan plan = ChainParts.openingsOfAttempts(chain.all().getLast()).getLast().plan();
+    plan.operators().stream()
+        .filter(it -> ChainParts.feeds(plan, it, operators) && chain.lacksEventsOf(it.name()))
+        .forEach(it -> lacking.add(it.name()));
   }
 
   boolean isEmpty() {
-    return counts.isEmpty();
+    return lacking.isEmpty();
   }
 
-  /** The chain's operators whose input the omitted events can change. */
-  Set<String> downstream() throws IOException {
-    Set<String> found = new TreeSet<>();
-    for (Bundle part : chain.all()) {
-      String name = part.contents().operator();
-      for (Frame.Opening opening : openings(part)) {
-        Plan plan = opening.plan();
-        if (plan.operators().stream()
-            .anyMatch(
-                it -> counts.containsKey(it.name()) && ChainParts.feeds(plan, it, Set.of(name)))) {
-          found.add(name);
-        }
-      }
-    }
-    return found;
-  }
-
-  /** What is left of the verdict on the chain's own events, if the others could not be run. */
-  Verdict unchecked(Verdict verdict, @Nullable String why) {
-    String lacks =
-        "lacks %sthe events of %s that sent its keys nothing, or that it did not follow, and %s."
-            .formatted(
-                skips ? "some old events of its own keys, and " : "",
-                String.join(" and ", counts.keySet()),
-                why);
-    String advice =
-        "Fetch the chain with --wide%s, or judge this code with try"
-            .formatted(
-                counts.containsValue(Contents.Chain.UNCOUNTED) ? " --epochs " + reach() : "");
-    return verdict.verdict() == Verdict.Outcome.IDENTICAL
-        ? Verdict.cannotVerify(
-            verdict.scope(),
-            new CannotVerify(
-                "every event matched, but this code may make other keys and lines send into the chain. It %s %s"
-                    .formatted(lacks, advice)))
-        : verdict.noting(
-            "The chain %s If this code changes what those send, the replay cannot verify the lines downstream. %s."
-                .formatted(lacks, advice));
+  /** What to tell the user if they could not be run. */
+  String unchecked(@Nullable String why) {
+    return "The chain lacks the events of %s that sent its keys nothing, or that it did not follow, and %s. If this code changes what those send, the replay cannot verify the lines downstream. Fetch the chain with --wide --epochs %s, or judge this code with try."
+        .formatted(String.join(" and ", lacking), why, reach());
   }
 
   /**
-   * Runs the events, and returns a wide chain if the code makes any of them matter to this one.
+   * Runs the events, and returns a chain that lacks none that matter: a wide one if the code makes
+   * any of them matter, or else a copy of this one that says so.
    *
    * @param verdict that on the chain's own events
-   * @param forLines whether the lines downstream are wanted, and not only the verdict
    * @throws CannotVerify if they can't be run
    */
-  @Nullable Path run(
+  Replay.Completed run(
       Verdict verdict,
       boolean forLines,
       WideChains store,
@@ -151,44 +98,72 @@ final class OmittedEvents implements Closeable {
       Supplier<PipelineDefinition> production)
       throws IOException, CannotVerify {
     Divergence first = verdict.divergence();
-    if (first != null && !forLines) {
-      boolean upstream = !first.task().startsWith(contents.operator() + "[");
-      if (counts.values().stream().mapToLong(it -> it).sum()
-          > (upstream ? MOST_AFTER_A_CHANGE_UPSTREAM : MOST_AFTER_A_CHANGE_DOWNSTREAM)) {
-        throw new CannotVerify("they were not run");
-      }
-    }
-    Path file = fetch(store);
-    try (Bundle bundle = Bundle.open(file);
-        ChainParts wide = ChainParts.of(bundle, scratch)) {
+    boolean downstream =
+        first != null && !forLines && first.task().startsWith(contents.operator() + "[");
+    Path file = fetch(store, downstream ? MOST_AFTER_A_CHANGE_DOWNSTREAM : MOST);
+    try (Bundle whole = Bundle.open(file);
+        ChainParts wide = ChainParts.of(whole, scratch)) {
       if (!isOneRun(focusLog(wide), focusLog(chain))) {
         throw new CannotVerify("the store has another run of " + contents.pipeline());
+      } else if (lacking.stream().anyMatch(wide::lacksEventsOf)) {
+        throw new CannotVerify("some of those were not recorded");
       }
-      if (skips) {
-        return file; // It has events of the chain's own keys, which any change may reach.
-      }
-      index();
-      // A part alone needs little memory, and has production's input until a change heads its way.
-      Reach reach = Reach.ELSEWHERE;
-      for (Bundle part : wide.all()) {
-        if (reach == Reach.ELSEWHERE && !part.contents().operator().equals(contents.operator())) {
-          try (ChainParts alone = ChainParts.of(part, scratch)) {
-            reach = follow(alone, code, production, it -> it != Reach.ELSEWHERE);
-          }
-        }
-      }
-      if (reach == Reach.TOWARDS_THE_CHAIN) {
-        reach = follow(wide, code, production, it -> it == Reach.INTO_THE_CHAIN);
-      }
-      return reach == Reach.INTO_THE_CHAIN ? file : null;
+      boolean matters =
+          changesUpstream(wide, code)
+              && (!startTogether()
+                  || raisesADoubt(code, production)
+                  || reachTheChain(wide, code, production));
+      return new Replay.Completed(matters ? file : lackingNothing(), matters, null);
     }
   }
 
-  private Path fetch(WideChains store) throws IOException, CannotVerify {
+  /** A whole task is compared by every record, state and watermark, and needs little memory. */
+  private boolean changesUpstream(ChainParts wide, Supplier<PipelineDefinition> code)
+      throws IOException, CannotVerify {
+    for (Bundle part : wide.all()) {
+      Frame.Opening opening = ChainParts.opening(part);
+      if (ChainParts.feeds(opening.plan(), opening.task().operator(), operators)
+          && Replay.run(part, code, scratch, null).verdict() != Verdict.Outcome.IDENTICAL) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean raisesADoubt(
+      Supplier<PipelineDefinition> code, Supplier<PipelineDefinition> production)
+      throws IOException, CannotVerify {
+    try (var rerun = new Rerun(chain, code, scratch, Rerun.NO_STATES).against(production)) {
+      rerun.finish();
+      return rerun.doubt() != null;
+    }
+  }
+
+  private boolean startTogether() throws IOException {
+    return ChainParts.keyed(chain.all()).stream()
+        .allMatch(it -> it.contents().firstEpoch() == contents.firstEpoch());
+  }
+
+  private Path lackingNothing() throws IOException {
+    Contents.Chain noted = Objects.requireNonNull(contents.chain());
+    Path file = scratch.file(".bundle");
+    ChainParts.chain(
+        bundle.unpack(() -> scratch.file(".bundle")),
+        contents.output(),
+        noted.limits(),
+        Map.of(),
+        noted.depth(),
+        bundle.jars(),
+        file);
+    return file;
+  }
+
+  private Path fetch(WideChains store, long mostEvents) throws IOException, CannotVerify {
     try {
       return store.fetch(
           contents.pipeline(),
-          new Selection.Chain(focus().id(), Math.toIntExact(reach()), Selection.Chain.Width.ALL));
+          new Selection.Chain(focus().id(), Math.toIntExact(reach()), Selection.Chain.Width.ALL),
+          mostEvents);
     } catch (IllegalArgumentException e) {
       throw new CannotVerify(String.valueOf(e.getMessage()));
     }
@@ -265,58 +240,36 @@ final class OmittedEvents implements Closeable {
     }
   }
 
-  /** Runs parts up to the first change that goes far {@code enough}. */
-  private Reach follow(
-      ChainParts parts,
-      Supplier<PipelineDefinition> code,
-      Supplier<PipelineDefinition> production,
-      Predicate<Reach> enough)
+  /** Whether the code changes a watermark, or what an event outside the chain sends its keys. */
+  private boolean reachTheChain(
+      ChainParts wide, Supplier<PipelineDefinition> code, Supplier<PipelineDefinition> production)
       throws IOException, CannotVerify {
+    index();
     var pairing = new Pairing();
-    try (var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES).against(production)) {
+    try (var rerun = new Rerun(wide, code, scratch, Rerun.NO_STATES).against(production)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
         EventFailed failure = rerun.failure();
-        String doubt = rerun.doubt();
         if (failure != null && failure.thrown() instanceof UnansweredCall) {
           throw new CannotVerify("one of them makes a lookup that --answers lacks");
-        } else if (failure != null) {
-          return Reach.INTO_THE_CHAIN;
-        } else if (doubt != null) {
-          throw new CannotVerify(doubt);
         }
         List<Pairing.Pair> pairs = pairing.add(round.recorded(), round.played());
         pairs.addAll(round.endsEpoch() ? pairing.rest() : List.of());
-        Optional<Reach> found = pairs.stream().map(this::reach).filter(enough).findFirst();
-        if (found.isPresent()) {
-          return found.get();
+        if (failure != null || rerun.doubt() != null || pairs.stream().anyMatch(this::reaches)) {
+          return true;
         }
       }
     }
-    return Reach.ELSEWHERE;
+    return false;
   }
 
-  private Reach reach(Pairing.Pair pair) {
-    Reach reach = Reach.ELSEWHERE;
-    if (!pair.outputsDiffer(it -> it.consumer() != null)) {
-      return reach;
+  private boolean reaches(Pairing.Pair pair) {
+    if (!pair.outputsDiffer(it -> it.consumer() != null) || isInChain(pair)) {
+      return false;
     }
     Map<Address, List<Bytes>> was = sent(pair.was());
     Map<Address, List<Bytes>> is = sent(pair.is());
-    for (Address to : Stream.concat(was.keySet().stream(), is.keySet().stream()).toList()) {
-      if (Objects.equals(was.get(to), is.get(to))) {
-        continue;
-      } else if (keys.containsKey(to) && !isInChain(pair)) {
-        return Reach.INTO_THE_CHAIN;
-      }
-      HandledEvent sender = Objects.requireNonNull(is.containsKey(to) ? pair.is() : pair.was());
-      Plan plan = sender.writes().plan();
-      // A line's new time may move the watermark of every key.
-      if (sender.event().kind() == Event.Kind.LINE
-          || ChainParts.feeds(plan, plan.operator(to.operator), operators)) {
-        reach = Reach.TOWARDS_THE_CHAIN;
-      }
-    }
-    return reach;
+    return Stream.concat(was.keySet().stream(), is.keySet().stream())
+        .anyMatch(to -> keys.containsKey(to) && !Objects.equals(was.get(to), is.get(to)));
   }
 
   /** An event that production lacked is in the chain if its key is, in that epoch. */

@@ -1,7 +1,6 @@
 package dev.reprise.replay.verify;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
@@ -12,6 +11,8 @@ import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.ChangedLookups;
 import dev.reprise.replay.Code;
+import dev.reprise.replay.Comparability;
+import dev.reprise.replay.Premise;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.UnrecordedNeeds;
 import dev.reprise.replay.bundle.Bundle;
@@ -40,10 +41,9 @@ public final class Replay {
       "With this code, events that the given chain lacks affect it, so a wide chain from the store"
           + " was replayed in its place. Given the store, keep does the same.";
 
-  private static final String PARTIAL =
-      "every event matched, but the chain does not reach back without a break to the pipeline's"
-          + " first epoch, and this code may change an event that it lacks. To judge just the last"
-          + " N epochs, fetch the chain with --epochs N";
+  private static final String NEVER_IDENTICAL =
+      "every event matched, but a chain has only what production's code needed, so it can't show"
+          + " that other code changes nothing. Judge that with try";
 
   private Replay() {}
 
@@ -61,14 +61,17 @@ public final class Replay {
   /** As the shorter form, with answers to lookups that production did not make. */
   public static Verdict run(
       Path file, @Nullable Path jar, Answers answers, @Nullable OutputStream print) {
-    return judge(file, jar, answers, print, WideChains.NONE).verdict;
+    try (var scratch = new Scratch()) {
+      return judge(file, jar, answers, print, WideChains.NONE, scratch).verdict;
+    } catch (IOException e) {
+      return Verdict.cannotVerify(file.toString(), new CannotVerify(e));
+    }
   }
 
   /**
-   * A verdict, and the bundle that it is of: the given one, or a wide chain in its place.
+   * A verdict, and the bundle that it is of: the given one, or one that was {@link #complete}d.
    *
-   * @param changesNothingOfItsOwn whether other code matched on all of a chain's own events, and
-   *     only the lack of others kept it from being identical
+   * @param changesNothingOfItsOwn whether other code matched on all of a chain's events
    */
   public record Judged(Verdict verdict, Path bundle, boolean changesNothingOfItsOwn) {
     Judged(Verdict verdict, Path bundle) {
@@ -76,38 +79,73 @@ public final class Replay {
     }
   }
 
-  /** A wide chain from the store if other code makes events that the bundle lacks matter. */
-  public static Path widened(Path file, @Nullable Path jar, Answers answers, WideChains store) {
-    try (Bundle bundle = Bundle.open(file);
-        var scratch = new Scratch();
-        Code loaded = Code.of(jar, bundle, scratch);
-        Code production = Code.ifAny(bundle, scratch)) {
-      if (bundle.contents().chain() == null || production == null) {
-        return file;
+  /**
+   * The chain on which to judge some code.
+   *
+   * @param wide whether it is a wide one from the store, in place of the given one
+   * @param lacks what it still lacks upstream, and why, in sentences
+   */
+  public record Completed(Path bundle, boolean wide, @Nullable String lacks) {}
+
+  /**
+   * Runs other code on the events upstream that a narrow chain lacks, if the store has them and
+   * they are few. The result lasts as long as {@code scratch}.
+   *
+   * @param forLines whether the lines are wanted, which is worth reading more for
+   */
+  public static Completed complete(
+      Path file,
+      @Nullable Path jar,
+      Answers answers,
+      boolean forLines,
+      WideChains store,
+      Scratch scratch)
+      throws IOException, CannotVerify {
+    try (Bundle bundle = Bundle.open(file)) {
+      if (bundle.contents().chain() == null || bundle.jars().isEmpty()) {
+        return new Completed(file, false, null);
       }
-      UnrecordedNeeds.allowFor(bundle, jar, answers, scratch);
-      Supplier<PipelineDefinition> code = answers.givenTo(loaded);
-      try (var omitted = new OmittedEvents(bundle, scratch)) {
-        Verdict own = omitted.isEmpty() ? null : chain(bundle, code, production, scratch);
-        Path wide =
-            own != null && ranToTheEnd(own)
-                ? omitted.run(own, false, store, code, production)
-                : null;
-        return wide == null ? file : wide;
+      try (Code loaded = Code.of(jar, bundle, scratch);
+          Code production = Code.of(bundle, scratch);
+          var omitted = new OmittedEvents(bundle, scratch)) {
+        if (omitted.isEmpty()) {
+          return new Completed(file, false, null);
+        }
+        Supplier<PipelineDefinition> code = answers.givenTo(loaded);
+        Verdict own = chain(bundle, code, production, scratch);
+        try {
+          Completed completed =
+              ranToTheEnd(own)
+                  ? omitted.run(own, forLines, store, code, production)
+                  : new Completed(file, false, null);
+          if (completed.wide) {
+            try (Bundle wide = Bundle.open(completed.bundle)) {
+              UnrecordedNeeds.allowFor(wide, jar, answers, scratch);
+              Comparability.check(wide, jar, answers, scratch);
+            }
+          }
+          return completed;
+        } catch (CannotVerify e) {
+          return new Completed(file, false, omitted.unchecked(e.getMessage()));
+        } catch (IOException | RuntimeException e) {
+          return new Completed(file, false, omitted.unchecked(new CannotVerify(e).getMessage()));
+        }
       }
-    } catch (CannotVerify | IOException | RuntimeException _) {
-      return file; // A kept test claims only what its own events give.
     }
   }
 
-  /** As {@code run}, but other code is also run on what a narrow chain lacks upstream. */
+  /**
+   * As {@code run}, but other code is also run on what a narrow chain lacks upstream. The judged
+   * bundle lasts as long as {@code scratch}.
+   */
   public static Judged judge(
       Path file,
       @Nullable Path jar,
       Answers answers,
       @Nullable OutputStream print,
-      WideChains store) {
-    Judged judged = compare(file, jar, answers, print, store);
+      WideChains store,
+      Scratch scratch) {
+    Judged judged = compare(file, jar, answers, print, store, scratch);
     Divergence first = judged.verdict.divergence();
     if (first == null
         || first.kind() != Divergence.Kind.UNRECORDED
@@ -126,76 +164,27 @@ public final class Replay {
       @Nullable Path jar,
       Answers answers,
       @Nullable OutputStream print,
-      WideChains store) {
+      WideChains store,
+      Scratch scratch) {
     String scope = file.toString();
-    boolean unchanged = jar == null && answers.parameters().isEmpty();
-    try (Bundle bundle = Bundle.open(file);
-        var scratch = new Scratch()) {
+    try (Bundle bundle = Bundle.open(file)) {
       scope = bundle.contents().scope();
-      try (Code loaded = Code.of(jar, bundle, scratch);
-          Code production =
-              unchanged && checksAllStates(bundle.contents())
-                  ? null
-                  : Code.ifAny(bundle, scratch)) {
-        UnrecordedNeeds.allowFor(bundle, jar, answers, scratch);
-        Supplier<PipelineDefinition> code = answers.givenTo(loaded);
-        if (bundle.contents().chain() == null) {
-          Verdict found =
-              StateDiff.explain(
-                  run(bundle, code, production, scratch, print), bundle, code, bundle, scratch);
-          return new Judged(
-              unchanged ? EarlierCopies.allowFor(found, bundle, code, scratch) : found, file);
-        } else if (unchanged) {
-          Verdict found = run(bundle, code, production, scratch, print);
-          found = EarlierCopies.allowFor(found, bundle, code, scratch);
-          return new Judged(
-              found.verdict() == Verdict.Outcome.DIVERGED
-                  ? unlessInDoubt(found, bundle, code, production, scratch)
-                  : found,
-              file);
-        }
-        Verdict verdict =
-            unlessInDoubt(
-                chain(bundle, code, production, scratch), bundle, code, production, scratch);
-        Set<String> unsure = Set.of();
-        boolean matched = verdict.verdict() == Verdict.Outcome.IDENTICAL;
-        // A kept test's bundle has no jar, and claims only what its own events give.
-        if (production != null
-            && !(jar != null
-                && answers.parameters().isEmpty()
-                && Code.isProductions(jar, bundle, scratch))) {
-          boolean partial = requireNonNull(bundle.contents().chain()).mayLackTheCause();
-          try (var omitted = new OmittedEvents(bundle, scratch)) {
-            unsure = print == null ? Set.of() : omitted.downstream();
-            try {
-              if (!omitted.isEmpty() && ranToTheEnd(verdict)) {
-                Path wide = omitted.run(verdict, print != null, store, code, production);
-                if (wide != null) {
-                  Verdict whole = run(wide, jar, answers, print);
-                  return whole.verdict() == Verdict.Outcome.IDENTICAL
-                      ? new Judged(partial ? unlessIdentical(whole) : whole, wide, partial)
-                      : new Judged(whole.noting(WIDENED), wide);
-                }
-                unsure = Set.of();
-              }
-            } catch (CannotVerify e) {
-              verdict = omitted.unchecked(verdict, e.getMessage());
-            } catch (IOException | RuntimeException e) {
-              verdict = omitted.unchecked(verdict, new CannotVerify(e).getMessage());
-            }
-          }
-          verdict = partial ? unlessIdentical(verdict) : verdict;
-        }
-        Set<String> withheld = printChain(bundle, code, scratch, print, unsure);
-        return new Judged(
-            withheld.isEmpty()
-                ? verdict
-                : verdict.noting(
-                    "The lines of %s were not printed, since events that the chain lacks may change them."
-                        .formatted(String.join(" and ", withheld))),
-            file,
-            matched && verdict.verdict() == Verdict.Outcome.CANNOT_VERIFY);
+      boolean same =
+          answers.parameters().isEmpty()
+              && (jar == null || bundle.jars().isEmpty() || isProductions(jar, bundle, scratch));
+      UnrecordedNeeds.allowFor(bundle, jar, answers, scratch);
+      // A kept test's bundle has no jar, and claims only what its own events give.
+      if (same || bundle.jars().isEmpty()) {
+        return new Judged(verify(bundle, jar, answers, print, false, scratch), file);
       }
+      Comparability.check(bundle, jar, answers, scratch);
+      return ofOtherCode(
+          bundle,
+          complete(file, jar, answers, print != null, store, scratch),
+          jar,
+          answers,
+          print,
+          scratch);
     } catch (CannotVerify e) {
       return new Judged(Verdict.cannotVerify(scope, e), file);
     } catch (IOException | RuntimeException e) {
@@ -203,11 +192,74 @@ public final class Replay {
     }
   }
 
-  /** As in a trial with no start, a fix that changes nothing may be one of an event elsewhere. */
-  private static Verdict unlessIdentical(Verdict verdict) {
-    return verdict.verdict() == Verdict.Outcome.IDENTICAL
-        ? Verdict.cannotVerify(verdict.scope(), new CannotVerify(PARTIAL))
-        : verdict;
+  private static boolean isProductions(Path jar, Bundle bundle, Scratch scratch)
+      throws IOException, CannotVerify {
+    Code.of(jar, bundle, scratch).close(); // Says what is wrong with the jar.
+    return Code.isProductions(jar, bundle, scratch);
+  }
+
+  private static Judged ofOtherCode(
+      Bundle given,
+      Completed completed,
+      @Nullable Path jar,
+      Answers answers,
+      @Nullable OutputStream print,
+      Scratch scratch)
+      throws IOException, CannotVerify {
+    try (Bundle bundle = Bundle.open(completed.bundle);
+        ChainParts parts = ChainParts.of(bundle, scratch)) {
+      Verdict verdict = verify(bundle, jar, answers, print, true, scratch);
+      boolean matched =
+          verdict.verdict() == Verdict.Outcome.IDENTICAL && bundle.contents().chain() != null;
+      if (matched) {
+        verdict = Verdict.cannotVerify(verdict.scope(), new CannotVerify(NEVER_IDENTICAL));
+      } else if (verdict.verdict() != Verdict.Outcome.CANNOT_VERIFY) {
+        verdict = verdict.noting("This is " + Premise.of(parts.all(), parts) + ".");
+        verdict = verdict.noting(completed.wide ? WIDENED : null);
+        if (verdict.verdict() == Verdict.Outcome.DIVERGED && given.contents().chain() != null) {
+          verdict = verdict.noting(Premise.toGoBack(parts.all(), given.contents()));
+        }
+      }
+      return new Judged(verdict.noting(completed.lacks), completed.bundle, matched);
+    }
+  }
+
+  /** {@code other} says whether to print only the lines that a real run is known to give. */
+  private static Verdict verify(
+      Bundle bundle,
+      @Nullable Path jar,
+      Answers answers,
+      @Nullable OutputStream print,
+      boolean other,
+      Scratch scratch)
+      throws IOException, CannotVerify {
+    boolean unchanged = jar == null && answers.parameters().isEmpty();
+    try (Code loaded = Code.of(jar, bundle, scratch);
+        Code production =
+            unchanged && checksAllStates(bundle.contents()) ? null : Code.ifAny(bundle, scratch)) {
+      Supplier<PipelineDefinition> code = answers.givenTo(loaded);
+      if (bundle.contents().chain() == null) {
+        Verdict found =
+            StateDiff.explain(
+                run(bundle, code, production, scratch, print), bundle, code, bundle, scratch);
+        return unchanged ? EarlierCopies.allowFor(found, bundle, code, scratch) : found;
+      } else if (unchanged) {
+        Verdict found = run(bundle, code, production, scratch, print);
+        found = EarlierCopies.allowFor(found, bundle, code, scratch);
+        return found.verdict() == Verdict.Outcome.DIVERGED
+            ? unlessInDoubt(found, bundle, code, production, scratch)
+            : found;
+      }
+      Verdict verdict =
+          unlessInDoubt(
+              chain(bundle, code, production, scratch), bundle, code, production, scratch);
+      Set<String> withheld = printChain(bundle, code, other ? production : null, scratch, print);
+      return withheld.isEmpty()
+          ? verdict
+          : verdict.noting(
+              "The lines of %s were not printed, since events that the chain lacks may change them."
+                  .formatted(String.join(" and ", withheld)));
+    }
   }
 
   private static boolean ranToTheEnd(Verdict verdict) {
@@ -262,7 +314,7 @@ public final class Replay {
       @Nullable OutputStream out)
       throws IOException, CannotVerify {
     if (bundle.contents().chain() != null) {
-      printChain(bundle, code, scratch, out, Set.of());
+      printChain(bundle, code, null, scratch, out);
       return chain(bundle, code, production, scratch);
     }
     try (var verifier = new Verifier(bundle, code, scratch)) {
@@ -358,29 +410,36 @@ public final class Replay {
     }
   }
 
-  /** Prints no line of the {@code unsure} operators, and returns those of them that had any. */
+  /**
+   * Returns the operators whose lines it left out.
+   *
+   * @param production given if the lines are to be left out that a real run may not give
+   */
   private static Set<String> printChain(
       Bundle bundle,
       Supplier<PipelineDefinition> code,
+      @Nullable Supplier<PipelineDefinition> production,
       Scratch scratch,
-      @Nullable OutputStream out,
-      Set<String> unsure)
+      @Nullable OutputStream out)
       throws IOException, CannotVerify {
     Set<String> withheld = new TreeSet<>();
     if (out == null) {
       return withheld;
     }
     try (ChainParts parts = ChainParts.of(bundle, scratch);
-        var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
+        var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES).against(production)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
         for (HandledEvent event : round.played()) {
           String operator = event.log().operator();
           boolean last = operator.equals(bundle.contents().operator());
           var lines = new ByteArrayOutputStream();
           print(event.writes(), List.of(event.event()), last, lines);
-          if (!unsure.contains(operator)) {
+          if (production == null
+              || lines.size() == 0
+              || !(rerun.unverified().contains(operator)
+                  || parts.lacksEventsBefore(event.reads().plan(), operator))) {
             lines.writeTo(out);
-          } else if (lines.size() > 0) {
+          } else {
             withheld.add(operator);
           }
         }

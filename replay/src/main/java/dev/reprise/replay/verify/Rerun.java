@@ -18,7 +18,6 @@ import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.state.Cell;
-import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +41,11 @@ public final class Rerun implements AutoCloseable {
 
   /** For {@code unwatched}, when every state is. */
   public static final long ALL_STATES = -1;
+
+  /** About how much heap an event takes while its epoch is spliced, and from then on. */
+  private static final long BYTES_IN_ITS_EPOCH = 6_000;
+
+  private static final long BYTES_AFTERWARDS = 300;
 
   /**
    * A stretch of one part's epoch.
@@ -95,6 +100,7 @@ public final class Rerun implements AutoCloseable {
   private List<Cell> tablesThere = List.of();
   private long unwatched;
   private long place;
+  private long spliced;
   private boolean looking;
   private int part = -1;
   private @Nullable Verifier verifier;
@@ -104,8 +110,11 @@ public final class Rerun implements AutoCloseable {
   private boolean added;
   private long emitted;
 
-  /** The last attempt in which the part's source was compared with production's. */
-  private long comparedAttempt;
+  /** Production's version of the part's source, if the chain goes by its watermark. */
+  private @Nullable Verifier productionsSource;
+
+  /** Whether a {@link #doubt} had arisen before the part's operator began. */
+  private boolean inDoubt;
 
   /** After {@code unwatched} events, plays them one by one and looks at each key's state. */
   public Rerun(ChainParts parts, Supplier<PipelineDefinition> code, Scratch scratch, long unwatched)
@@ -165,6 +174,9 @@ public final class Rerun implements AutoCloseable {
         states.clear(); // An upgrade may rewrite them.
       }
       production = new Describer(opening.plan(), opening.task());
+      if (splice != null) {
+        splice.reach.enter(parts.get(part).contents(), opening.plan(), inDoubt);
+      }
     }
     if (production == null) {
       throw new CannotVerify("the bundle's frames are out of order");
@@ -188,6 +200,7 @@ public final class Rerun implements AutoCloseable {
       }
       if (splice != null) {
         played.subList(from, played.size()).forEach(it -> sentBehind.put(it, watermark));
+        compareWatermarks(fed.frame(), splice.retiming);
       }
     }
     List<HandledEvent> recorded = new ArrayList<>();
@@ -199,21 +212,27 @@ public final class Rerun implements AutoCloseable {
       }
     }
     if (splice != null) {
-      if (productionsCode != null
-          && task.operator().kind() == Plan.Kind.SOURCE
-          && log.attempt() != comparedAttempt) {
-        comparedAttempt = log.attempt();
-        try (KeyedState none = scratch.state(1, 0, 0, List.of())) {
-          Player own = verifier().player();
-          splice.retiming.compare(new Player(productionsCode, own.opening, none, null), own);
-        }
-      }
       splice.sent(recorded, played, sentBehind);
     }
     if (mayShiftDraws() && sharedDraws.areShifted(Pairing.of(recorded, played))) {
       shiftedDraws = SharedDraws.refusal(log.epoch(), log.operator());
     }
     return new Round(part, frames, recorded, played);
+  }
+
+  private void compareWatermarks(Frame frame, Retiming retiming) throws IOException, CannotVerify {
+    if (productionsCode != null
+        && frame instanceof Frame.Opening opening
+        && opening.header().epoch() == parts.get(part).contents().firstEpoch()
+        && opening.task().operator().kind() == Plan.Kind.SOURCE
+        && retiming.follows(verifier().player())) {
+      productionsSource =
+          new Verifier(parts.get(part), productionsCode, scratch).listen((_, _) -> {});
+    }
+    if (productionsSource != null && failure() == null && productionsSource.failure() == null) {
+      productionsSource.accept(frame);
+      retiming.compare(productionsSource.player(), verifier().player());
+    }
   }
 
   private boolean mayShiftDraws() {
@@ -224,7 +243,7 @@ public final class Rerun implements AutoCloseable {
   }
 
   /** One frame, or in a chain a whole epoch's. */
-  private List<Frame> read() throws IOException {
+  private List<Frame> read() throws IOException, CannotVerify {
     Frame frame;
     while (tape == null || (frame = tape.next()) == null) {
       if (part + 1 == parts.size()) {
@@ -233,13 +252,29 @@ public final class Rerun implements AutoCloseable {
       close();
       states.clear();
       production = null;
-      comparedAttempt = -1;
+      if (part >= 0
+          && !parts
+              .get(part)
+              .contents()
+              .operator()
+              .equals(parts.get(part + 1).contents().operator())) {
+        inDoubt = doubt() != null;
+      }
       verifier = new Verifier(parts.get(++part), code, scratch).listen(this::note);
       tape = parts.get(part).tape();
     }
     List<Frame> frames = new ArrayList<>(List.of(frame));
+    long room = Runtime.getRuntime().maxMemory() - spliced * BYTES_AFTERWARDS;
     while (splice != null && !(frame instanceof Frame.Closing) && (frame = tape.next()) != null) {
       frames.add(frame);
+      int events = frame instanceof Step step ? step.events() : 0;
+      spliced += events;
+      room -= events * BYTES_IN_ITS_EPOCH;
+      if (room < 0) {
+        throw new CannotVerify(
+            "the chain has too many events of %s to follow a change through them in this heap. Fetch fewer --epochs, or judge this code with try"
+                .formatted(parts.get(part).contents().operator()));
+      }
     }
     return frames;
   }
@@ -362,6 +397,11 @@ public final class Rerun implements AutoCloseable {
     return verifier == null ? null : verifier.failure();
   }
 
+  /** The operators so far whose results need not be those of a real run. */
+  public Set<String> unverified() {
+    return splice == null ? Set.of() : splice.reach.unverified();
+  }
+
   /** Why a chain's later parts lack records that the code would send them, if they do. */
   public @Nullable String missed() {
     return splice == null ? null : splice.strays.missed();
@@ -369,8 +409,7 @@ public final class Rerun implements AutoCloseable {
 
   /**
    * Why the results so far may not be those of the whole pipeline, or null. Unless records were
-   * {@link #missed}, they are still right for the chain's own events, which is all that a kept test
-   * needs.
+   * {@link #missed}, they are still right for the operators that are not {@link #unverified}.
    */
   public @Nullable String doubt() {
     if (splice == null || missed() != null) {
@@ -394,8 +433,10 @@ public final class Rerun implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (Tape _ = tape;
-        Verifier _ = verifier) {
+        Verifier _ = verifier;
+        Verifier _ = productionsSource) {
       tape = null;
+      productionsSource = null;
     }
   }
 }

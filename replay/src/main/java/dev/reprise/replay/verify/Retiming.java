@@ -1,11 +1,13 @@
 package dev.reprise.replay.verify;
 
-import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.WatermarkUse;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -29,25 +31,27 @@ final class Retiming {
         chain.all().stream().map(it -> it.contents().operator()).collect(Collectors.toSet());
   }
 
-  /** Compares the two versions of a source, as one of its epochs begins. */
-  void compare(Player production, Player code) {
+  /** Whether an operator of the chain goes by the watermark of this player's source. */
+  boolean follows(Player code) {
     Plan.Operator source = code.replay.operator();
     boolean read = WatermarkUse.possibleIn(code.dataflow().definedBy());
     if (source.ports().stream()
         .filter(it -> !it.sink() && operators.contains(it.target()))
         .anyMatch(it -> code.dataflow().goesByWatermark(code.replay.plan(), it.target(), read))) {
       followed.add(source.name());
-      if (delay(production, source.name()) != delay(code, source.name())) {
-        note("gives %s another lag".formatted(source.name()));
-      }
+    }
+    return followed.contains(source.name());
+  }
+
+  /** Compares the two versions of a source after the same lines, whether or not those sent any. */
+  void compare(Player production, Player code) {
+    if (doubt == null && !watermarks(production).equals(watermarks(code))) {
+      note("moves the watermark of " + code.replay.operator().name());
     }
   }
 
-  private static long delay(Player player, String source) {
-    return player.dataflow().stage(source).logic() instanceof Logic.Source<?> it
-            && it.eventTime() != null
-        ? it.eventTime().watermarkDelay()
-        : 0;
+  private static List<Long> watermarks(Player source) {
+    return ((SourceTask) source.task()).positions().stream().map(Position::watermark).toList();
   }
 
   /** Compares what the two versions did with an event. */

@@ -132,12 +132,14 @@ final class Splice {
 
   final Strays strays;
   final Retiming retiming;
+  final ChangeReach reach;
 
   Splice(ChainParts chain) throws IOException {
     this.chain = chain;
     this.parts = chain.all();
     this.strays = new Strays(chain);
     this.retiming = new Retiming(chain);
+    this.reach = new ChangeReach(chain);
     for (int i = 0; i < parts.size(); i++) {
       int part = i;
       Contents contents = parts.get(part).contents();
@@ -165,7 +167,9 @@ final class Splice {
       List<HandledEvent> played,
       IdentityHashMap<HandledEvent, Long> watermarks) {
     channels.clear();
-    for (Pairing.Pair pair : Pairing.of(recorded, played)) {
+    List<Pairing.Pair> pairs = Pairing.of(recorded, played);
+    reach.note(pairs);
+    for (Pairing.Pair pair : pairs) {
       // A test that was kept under the old rules approved the order that they gave.
       note(
           pair,
@@ -192,10 +196,10 @@ final class Splice {
           (lane, record) -> old.computeIfAbsent(lane, _ -> new ArrayDeque<>(1)).add(record));
     }
     if (was != null && is != null) {
-      strays.compare(was, is);
       retiming.compare(was, is);
     }
     if (is != null) {
+      strays.compare(was, is);
       is.writes()
           .consumers()
           .forEach(it -> schemas.put(List.of(it.name(), epoch), it.inputSchema()));

@@ -2,10 +2,16 @@ package dev.reprise.replay.verify;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
 import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -25,13 +31,40 @@ final class Strays {
   /** By operator, the first epoch that the chain has of it. */
   private final Map<String, Long> firstEpochs = new HashMap<>();
 
+  /** The operators in which some key starts with state. */
+  private final Set<String> withState = new HashSet<>();
+
+  /** Of a whole task that may have had state before the chain, the keys whose state it has. */
+  private final Map<String, Set<Bytes>> knownKeys = new HashMap<>();
+
   private @Nullable String missed;
   private @Nullable String doubt;
 
-  Strays(ChainParts chain) {
+  Strays(ChainParts chain) throws IOException {
     this.chain = chain;
     for (Bundle part : chain.all()) {
-      firstEpochs.merge(part.contents().operator(), part.contents().firstEpoch(), Math::min);
+      Contents own = part.contents();
+      firstEpochs.merge(own.operator(), own.firstEpoch(), Math::min);
+      if (ChainParts.startsWithState(part)) {
+        withState.add(own.operator());
+      }
+    }
+    for (Bundle part : ChainParts.keyed(chain.all())) {
+      if (part.contents().wholeTask() && part.contents().firstEpoch() > 1) {
+        addKeys(part, knownKeys.computeIfAbsent(part.contents().operator(), _ -> new HashSet<>()));
+      }
+    }
+  }
+
+  private static void addKeys(Bundle part, Set<Bytes> keys) throws IOException {
+    try (Tape tape = part.tape()) {
+      for (Frame frame; (frame = tape.next()) != null; ) {
+        Bytes inputs = frame instanceof Step step ? step.inputs() : Bytes.EMPTY;
+        for (var all = new Records().reset(inputs.array(), inputs.from(), inputs.to());
+            all.next(); ) {
+          keys.add(Bytes.of(Event.key(all).toArray()));
+        }
+      }
     }
   }
 
@@ -60,41 +93,31 @@ final class Strays {
     }
   }
 
-  /**
-   * Compares where an event sends its records. If a part has only some of its operator's events, a
-   * change that it shows may also be true of the others, whose records would then enter the chain.
-   */
-  void compare(HandledEvent was, HandledEvent is) {
-    String sender = was.log().operator();
-    if (doubt != null || was.event().outputs().equals(is.event().outputs())) {
+  /** Compares the keys that an event gives its records, with the state that the chain has. */
+  void compare(@Nullable HandledEvent was, HandledEvent is) {
+    if (doubt != null
+        || is.writes().operator().kind() == Plan.Kind.BROADCAST
+        || (was != null && was.event().outputs().equals(is.event().outputs()))) {
       return;
     }
-    Map<String, Set<Bytes>> before = keysByTarget(was);
+    Map<String, Set<Bytes>> before = was == null ? Map.of() : keysByTarget(was);
     keysByTarget(is)
         .forEach((target, keys) -> {
-          Set<Bytes> old = before.get(target);
-          if (old == null && chain.lacksDroppedLines(sender, target)) {
+          Set<Bytes> old = before.getOrDefault(target, Set.of());
+          if (withState.contains(target) && !old.containsAll(keys) && !keys.containsAll(old)) {
             doubt =
-                "this code sends %s a record for a line of %s that sent it none, and the chain has only some such lines. %s"
-                    .formatted(target, sender, WIDER);
-          } else if (old == null && chain.lacksSilentKeys(sender, target)) {
+                "in epoch %s this code gives a record for %s another key, and the state that the chain starts from is under the old keys. Fetch more --epochs, with --wide"
+                    .formatted(is.log().epoch(), target);
+          } else if (!knownKeys.getOrDefault(target, keys).containsAll(keys)) {
             doubt =
-                "this code sends %s a record for an event of %s that sent it none, and the chain lacks the other keys with such events. %s"
-                    .formatted(target, sender, WIDER);
-          } else if (old != null && !old.containsAll(keys) && !hasAllEventsOf(sender)) {
-            doubt =
-                "in epoch %s this code gives a record for %s another key, so events of %s that the chain lacks could reach its keys. %s"
-                    .formatted(was.log().epoch(), target, sender, WIDER);
+                "in epoch %s this code sends %s a record for a key that had no event there, and whose state the chain therefore lacks. Fetch more --epochs, or judge this code with try"
+                    .formatted(is.log().epoch(), target);
           }
         });
   }
 
   private static boolean ran(HandledEvent event, String operator) {
     return event.reads().plan().operators().stream().anyMatch(it -> it.name().equals(operator));
-  }
-
-  private boolean hasAllEventsOf(String operator) {
-    return chain.hasWholeTasksOf(operator) || chain.lacksKeysOf(operator);
   }
 
   /** The keys of an event's records for each operator of the chain. */

@@ -52,15 +52,17 @@ public record Verdict(
     return new Verdict(Outcome.CANNOT_VERIFY, scope, 0, 0, cause.getMessage(), null);
   }
 
-  /** The same, with another line of detail. */
-  Verdict noting(String line) {
-    return new Verdict(
-        verdict,
-        scope,
-        events,
-        outputs,
-        detail == null ? line : detail + "\n  " + line,
-        divergence);
+  /** The same, with another line of detail if there is one. */
+  Verdict noting(@Nullable String line) {
+    return line == null
+        ? this
+        : new Verdict(
+            verdict,
+            scope,
+            events,
+            outputs,
+            detail == null ? line : detail + "\n  " + line,
+            divergence);
   }
 
   public int exitCode() {

@@ -9,10 +9,15 @@ import java.nio.file.Path;
 @FunctionalInterface
 public interface WideChains {
   WideChains NONE =
-      (_, _) -> {
+      (_, _, _) -> {
         throw new CannotVerify("no --store was given to read them from");
       };
 
-  /** Returns a file that lasts for as long as the replay's result is used. */
-  Path fetch(String pipeline, Selection.Chain selection) throws IOException, CannotVerify;
+  /**
+   * Returns a file that lasts for as long as the replay's result is used.
+   *
+   * @throws CannotVerify if the epochs cost more to read than so many events
+   */
+  Path fetch(String pipeline, Selection.Chain selection, long mostEvents)
+      throws IOException, CannotVerify;
 }

@@ -1,0 +1,76 @@
+package dev.reprise.replay;
+
+import dev.reprise.connect.InputChange;
+import dev.reprise.connect.UrlParts;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Holds the inputs of an edited script to the places from which a bundle's records came. */
+public final class InputPlaces {
+  private InputPlaces() {}
+
+  /**
+   * For each input of a script that leads to these operators, the URL in use and the script's own.
+   */
+  public static Map<String, List<String>> of(Version version, Collection<String> operators) {
+    Map<String, List<String>> urls = new TreeMap<>();
+    CodeFile file = version.submission().file();
+    Plan plan = version.plan();
+    if (file != null && file.isScript()) {
+      Map<String, String> said = file.urls() == null ? Map.of() : file.urls().inputs();
+      version
+          .submission()
+          .inputs()
+          .forEach((input, url) -> {
+            if (plan.isSource(input)
+                && (operators.contains(input)
+                    || ChainParts.feeds(plan, plan.operator(input), operators))) {
+              urls.put(
+                  input,
+                  Stream.of(url, said.get(input)).filter(Objects::nonNull).distinct().toList());
+            }
+          });
+    }
+    return urls;
+  }
+
+  /**
+   * Refuses a script whose inputs would give other records.
+   *
+   * @param wanted the URLs that it gives its tables
+   */
+  public static void check(Path file, Map<String, String> wanted) throws CannotVerify {
+    try (Bundle bundle = Bundle.open(file)) {
+      for (var input : bundle.inputs().entrySet()) {
+        String url = wanted.get(input.getKey());
+        if (url != null && input.getValue().stream().noneMatch(it -> giveTheSame(it, url))) {
+          throw new CannotVerify(
+              "production read %s from %s, and the bundle can't show what %s would have given. To judge the rest of this script, give that table production's place and options"
+                  .formatted(input.getKey(), input.getValue().getFirst(), url));
+        }
+      }
+    } catch (IOException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  /** A relative path began at the folder in which production's script was submitted. */
+  private static boolean giveTheSame(String recorded, String wanted) {
+    String place = UrlParts.of(recorded).place();
+    var parts = UrlParts.of(wanted);
+    String relative = parts.place().replaceFirst("^(\\.\\.?/)+", "").replaceFirst("/+$", "");
+    boolean isThere = place.replaceFirst("/+$", "").endsWith("/" + relative);
+    String url = isThere ? new UrlParts(place, parts.options()).toString() : wanted;
+    return url.equals(recorded) || InputChange.between(recorded, url) == InputChange.NONE;
+  }
+}
