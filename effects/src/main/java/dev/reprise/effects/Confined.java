@@ -136,6 +136,8 @@ public final class Confined {
 
   private static final ScopedValue<Boolean> QUIET = ScopedValue.newInstance();
 
+  private static final ScopedValue<Policy> OF_ACTION = ScopedValue.newInstance();
+
   private Confined() {}
 
   /** Confines all code that this process loads from now on, and hears of each call it refuses. */
@@ -149,6 +151,12 @@ public final class Confined {
    */
   public static void alwaysToReading(Consumer<String> onRefusal) {
     ofProcess = new Policy(true, onRefusal);
+  }
+
+  /** As {@link #alwaysToReading}, for just the code whose loaders an action makes. */
+  public static <T, X extends Throwable> T toReading(
+      Consumer<String> onRefusal, ScopedValue.CallableOp<T, X> action) throws X {
+    return ScopedValue.where(OF_ACTION, new Policy(true, onRefusal)).call(action);
   }
 
   /**
@@ -166,7 +174,7 @@ public final class Confined {
    * @return whether the loader must check its classes' calls
    */
   public static boolean confine(Compartment code, boolean asked) {
-    Policy policy = asked ? null : ofProcess;
+    Policy policy = asked ? null : OF_ACTION.isBound() ? OF_ACTION.get() : ofProcess;
     code.policy = policy != null && QUIET.isBound() ? new Policy(policy.mayRead, _ -> {}) : policy;
     code.confined = asked || code.policy != null;
     if (code.confined) {

@@ -2,6 +2,7 @@ package dev.reprise.junit;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.internal.Recompiler;
+import dev.reprise.effects.Confined;
 import dev.reprise.effects.code.Reloaded;
 import dev.reprise.incident.keep.Approval;
 import dev.reprise.incident.keep.Transcript;
@@ -9,6 +10,7 @@ import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.EventId;
 import dev.reprise.replay.PlanVersions;
+import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.verify.EarlierCopies;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,7 @@ public final class Incident {
   private final Path resources;
   private final Answers answers = new Answers().takingOlderAnswers();
   private final List<String> watched = new ArrayList<>();
+  private boolean allowsIo;
 
   private Incident(Path bundle, Path resources) {
     this.resources = resources;
@@ -69,6 +73,16 @@ public final class Incident {
   /** Gives the pipeline a parameter, in place of any that production had. */
   public Incident set(String key, String value) {
     answers.set(Map.of(key, value));
+    return this;
+  }
+
+  /**
+   * Lets the pipeline's code write files, use the network, start programs and load native code. Its
+   * side effects then happen at each run, at production's addresses unless {@link #set} gives
+   * others.
+   */
+  public Incident allowingIo() {
+    allowsIo = true;
     return this;
   }
 
@@ -112,7 +126,7 @@ public final class Incident {
    * Runs the bundle's events through the definition's operator, on this thread. The definition is
    * made as a node makes it, from classes of its own, and gets production's clock, zone, locale and
    * random values. A bundle that is missing or damaged, or that the code can't read, fails the
-   * test.
+   * test. So does a side effect, which is stopped before it happens: see {@link #allowingIo}.
    */
   public Replayed replay(Class<? extends PipelineDefinition> definition) {
     return run(Recompiler.fitting(definition, () -> PlanVersions.of(bundle)), null);
@@ -120,7 +134,8 @@ public final class Incident {
 
   /**
    * As the other form, for a definition that the test has set up. If that holds more than simple
-   * values, the JDK gives it this machine's clock, zone, locale and random values.
+   * values, the JDK gives it this machine's clock, zone, locale and random values, and nothing
+   * stops its side effects.
    */
   public Replayed replay(PipelineDefinition definition) {
     return Reloaded.isAsConstructed(definition)
@@ -132,7 +147,10 @@ public final class Incident {
       Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp) {
     try {
       readDefaults();
-      return new Replayed(transcript(type, setUp), resources, () -> noteOnCopies(type, setUp));
+      return new Replayed(
+          isConfined() ? confined(type, setUp) : transcript(type, setUp),
+          resources,
+          () -> noteOnCopies(type, setUp));
     } catch (CannotVerify e) {
       String why =
           String.valueOf(e.getMessage())
@@ -147,10 +165,41 @@ public final class Incident {
     }
   }
 
+  private boolean isConfined() throws CannotVerify {
+    try (Bundle opened = Bundle.open(bundle)) {
+      return opened.isStrict() && !allowsIo;
+    } catch (IOException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  /** The code may catch a refusal, and nothing that follows would be right. */
+  private Transcript confined(
+      Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp)
+      throws CannotVerify {
+    var refused = new AtomicReference<@Nullable String>();
+    try {
+      Transcript transcript =
+          transcript(
+              Confined.toReading(
+                  call -> refused.compareAndSet(null, call), () -> afresh(type, setUp)));
+      if (refused.get() == null) {
+        return transcript;
+      }
+    } catch (CannotVerify | RuntimeException | Error e) {
+      if (refused.get() == null) {
+        throw e;
+      }
+    }
+    throw new CannotVerify(
+        "the pipeline's code calls %s, which may change something outside this process, and was stopped before that. If that side effect may happen at each run, add .allowingIo() to the test, and give it a harmless address with .set(key, value)"
+            .formatted(refused.get()));
+  }
+
   private String noteOnCopies(
       Class<? extends PipelineDefinition> type, @Nullable PipelineDefinition setUp) {
     try {
-      return EarlierCopies.wereMade(bundle, answers.givenTo(afresh(type, setUp)))
+      return !isConfined() && EarlierCopies.wereMade(bundle, answers.givenTo(afresh(type, setUp)))
           ? "\nThis incident was recorded with 0.4.0's copies of records, which were not always"
               + " exact and can't be repeated. If the same code passes with release 0.4.0, that is"
               + " the cause: check the new output, and approve it."

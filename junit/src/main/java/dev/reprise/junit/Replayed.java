@@ -58,9 +58,8 @@ public final class Replayed {
   }
 
   /**
-   * Asserts that the outputs are the lines of a file under {@code src/test/resources}, leaving
-   * aside fields that records have gained since. With {@code -Dreprise.approve=true} it writes the
-   * file instead.
+   * Asserts that the outputs are the lines of a file under {@code src/test/resources}. With {@code
+   * -Dreprise.approve=true} it writes the file instead.
    */
   public Replayed assertMatchesApproved(String resource) {
     return matches(resource, false);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.incident.show.Listing;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.BundleWriter;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -191,7 +193,7 @@ class IncidentTest {
   }
 
   @Test
-  void aKeptTestOutlivesNewFieldsAndStillCatchesTheBug(@TempDir Path dir) {
+  void aTestOfAnEarlierReleaseOutlivesNewFieldsAndStillCatchesTheBug(@TempDir Path dir) {
     Incident incident = Incident.resource(BUNDLE);
     incident.replay(later(leg -> leg.legMs >= 0)).assertMatchesApproved(APPROVED);
     assertFails(
@@ -202,6 +204,56 @@ class IncidentTest {
     String withState = dir.resolve("state.jsonl").toString();
     approving(() -> incident.replay(FIXED).assertMatchesApprovedWithState(withState));
     incident.replay(later(leg -> leg.legMs >= 0)).assertMatchesApprovedWithState(withState);
+  }
+
+  /** The same events, as this release writes them. */
+  private static Incident keptNow(Path dir) throws IOException {
+    Path file = dir.resolve("now.bundle");
+    try (Bundle old = Bundle.open(Path.of("src/test/resources", BUNDLE));
+        var out = new BundleWriter(file)) {
+      out.addFramesOf(old);
+      out.addCellsOf(old);
+      out.commit(old.contents(), null);
+    }
+    return Incident.file(file);
+  }
+
+  @Test
+  void aFieldThatNobodyApprovedFailsTheTest(@TempDir Path dir) throws IOException {
+    Incident incident = keptNow(dir);
+    incident.replay(FIXED).assertMatchesApproved(APPROVED);
+    assertFails(
+        () -> incident.replay(later(leg -> leg.legMs >= 0)).assertMatchesApproved(APPROVED),
+        "record.van");
+  }
+
+  /** Notes each leg in a file, and goes on whatever stops that. */
+  public static final class Noting implements PipelineDefinition {
+    @Override
+    public void define(Pipeline pipeline) {
+      String notes = pipeline.parameter("notes");
+      estimating(
+              leg -> {
+                try {
+                  Files.writeString(Path.of(notes), leg.parcel);
+                } catch (IOException | Error _) {
+                  // A note is not worth a failure.
+                }
+                return leg.legMs >= 0;
+              })
+          .define(pipeline);
+    }
+  }
+
+  @Test
+  void aSideEffectIsStoppedAndFailsTheTestUnlessItIsAllowed(@TempDir Path dir) throws IOException {
+    Path notes = dir.resolve("notes");
+    Incident incident = keptNow(dir).set("notes", notes.toString());
+    assertFails(() -> incident.replay(Noting.class), "Files.writeString", "allowingIo");
+    assertThat(notes).doesNotExist();
+
+    incident.allowingIo().replay(Noting.class).assertMatchesApproved(APPROVED);
+    assertThat(notes).exists();
   }
 
   private static PipelineDefinition needing(String parameter) {
