@@ -426,10 +426,10 @@ class SqlIT {
   @CsvSource(
       delimiter = ';',
       value = {
-        "join; units, cost;          ABS(units), price;         purged;   is gone",
-        "join; units, cost;          units, price;              --output; is gone",
-        "join; units, cost;          units, cost - price;       --epochs; did not record",
-        "sum;  SUM(units), COUNT(*); SUM(ABS(units)), COUNT(*); --epochs; is gone"
+        "join; units, cost;          ABS(units), price;         purged;   in no capture",
+        "join; units, cost;          units, price;              --output; --chain",
+        "join; units, cost;          units, cost - price;       --epochs; --epochs",
+        "sum;  SUM(units), COUNT(*); SUM(ABS(units)), COUNT(*); --epochs; --epochs"
       })
   void aFixIsNotJudgedOnAColumnThatWasNotRecorded(
       String query, String bug, String fix, String bundle, String why) throws Exception {
@@ -469,9 +469,8 @@ class SqlIT {
       default -> shell.ok("fetch", "p", "--chain", id, "-o", "p.bundle");
     }
 
-    // The sum's source is replayed first, and does diverge.
-    var replay = shell.run("replay", "p.bundle", "--code=fix.sql").exitedWith(sum ? 1 : 3);
-    assertThat(replay.out() + replay.err()).contains(why);
+    var replay = shell.run("replay", "p.bundle", "--code=fix.sql").exitedWith(3);
+    assertThat(replay.out() + replay.err()).contains("would misread the state", why);
     assertThat(shell.run("replay", "p.bundle", "--code=fix.sql", "--print").out())
         .doesNotContain("\"charge\":");
     shell.run("keep", "p.bundle", "--code", "fix.sql", "--project", ".").exitedWith(3);

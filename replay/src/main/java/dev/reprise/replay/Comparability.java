@@ -122,11 +122,14 @@ public final class Comparability {
     if (ChainParts.startsWithState(part)) {
       throw new CannotVerify(
           "this code would misread the state that epoch %s starts from. %s. %s"
-              .formatted(part.contents().firstEpoch(), changed, NoChangeHint.toReachBack(whole)));
+              .formatted(
+                  part.contents().firstEpoch(),
+                  changed,
+                  NoChangeHint.toReachBack(whole, part.contents().firstEpoch())));
     } else if (is.script() != null && whole.chain() == null && whole.crash() == null) {
       throw new CannotVerify(
           "the bundle has only the input that production's script gave. %s. %s"
-              .formatted(changed, NoChangeHint.toReachBack(whole)));
+              .formatted(changed, NoChangeHint.toReachBack(whole, part.contents().firstEpoch())));
     }
   }
 

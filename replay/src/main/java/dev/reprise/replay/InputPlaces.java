@@ -12,11 +12,16 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Holds the inputs of an edited script to the places from which a bundle's records came. */
 public final class InputPlaces {
+  /** These say which parts of a record are read, which {@link UnrecordedNeeds} judges exactly. */
+  private static final Set<String> PARTS =
+      Set.of("bytes", "columns", "partitions", "place", "text");
+
   private InputPlaces() {}
 
   /**
@@ -66,11 +71,12 @@ public final class InputPlaces {
 
   /** A relative path began at the folder in which production's script was submitted. */
   private static boolean giveTheSame(String recorded, String wanted) {
-    String place = UrlParts.of(recorded).place();
-    var parts = UrlParts.of(wanted);
-    String relative = parts.place().replaceFirst("^(\\.\\.?/)+", "").replaceFirst("/+$", "");
-    boolean isThere = place.replaceFirst("/+$", "").endsWith("/" + relative);
-    String url = isThere ? new UrlParts(place, parts.options()).toString() : wanted;
-    return url.equals(recorded) || InputChange.between(recorded, url) == InputChange.NONE;
+    UrlParts was = UrlParts.of(recorded).only(it -> !PARTS.contains(it));
+    UrlParts is = UrlParts.of(wanted).only(it -> !PARTS.contains(it));
+    String relative = is.place().replaceFirst("^(\\.\\.?/)+", "").replaceFirst("/+$", "");
+    if (was.place().replaceFirst("/+$", "").endsWith("/" + relative)) {
+      is = new UrlParts(was.place(), is.options());
+    }
+    return is.equals(was) || InputChange.between(was.toString(), is.toString()) == InputChange.NONE;
   }
 }

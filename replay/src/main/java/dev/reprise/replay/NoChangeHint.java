@@ -49,13 +49,15 @@ public final class NoChangeHint {
         .formatted(contents.pipeline(), contents.output() == null ? "ID" : contents.output().id());
   }
 
-  /** How to get the events that wrote the state which a bundle's keys start from. */
-  public static String toReachBack(Contents contents) {
+  /** How to get the events that wrote the state which keys start from in an epoch. */
+  public static String toReachBack(Contents contents, long epoch) {
     Contents.Depth depth = contents.chain() == null ? null : contents.chain().depth();
-    if (depth == null) {
+    if (contents.crash() != null) {
+      return "A crash's bundle has only that state, so judge this code with try, from before it";
+    } else if (depth == null) {
       return "For the events that led there: %s -o FILE".formatted(fetch(contents));
     }
-    return depth.firstCapture() < contents.firstEpoch() || depth.partial()
+    return depth.firstCapture() < epoch
         ? "For all the keys' captured events: %s --epochs %s -o FILE"
             .formatted(fetch(contents), epochOf(contents) - depth.firstCapture())
         : "The events that wrote it are in no capture";

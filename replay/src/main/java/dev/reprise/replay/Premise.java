@@ -46,7 +46,7 @@ public final class Premise {
             .formatted(
                 part.contents().firstEpoch(),
                 part.contents().operator(),
-                NoChangeHint.toReachBack(fetched));
+                NoChangeHint.toReachBack(fetched, part.contents().firstEpoch()));
       }
     }
     return null;

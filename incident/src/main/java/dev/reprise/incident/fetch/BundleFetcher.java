@@ -11,7 +11,6 @@ import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.EventId;
 import dev.reprise.replay.InputPlaces;
 import dev.reprise.replay.OutputId;
@@ -40,7 +39,7 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Crash;
-import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -171,21 +170,18 @@ public final class BundleFetcher {
 
   /** Returns whether the bundle is a script's, and so has been given its inputs' places. */
   private static boolean addInputs(Archive archive, Path file) throws IOException {
-    try (Bundle bundle = Bundle.open(file);
-        var scratch = new Scratch();
-        ChainParts parts = ChainParts.of(bundle, scratch)) {
-      long attempt = ChainParts.opening(parts.all().getLast()).header().attempt();
+    try (Bundle bundle = Bundle.open(file)) {
+      Contents contents = bundle.contents();
+      History history = archive.history();
       var inputs =
           InputPlaces.of(
-              archive
-                  .history()
-                  .version(
-                      archive
-                          .history()
-                          .epoch(bundle.contents().lastEpoch())
-                          .map(Epoch::attempt)
-                          .orElse(attempt)),
-              parts.all().stream().map(it -> it.contents().operator()).toList());
+              history
+                  .epoch(contents.lastEpoch())
+                  .map(it -> history.version(it.attempt()))
+                  .orElse(history.version()),
+              contents.chain() == null
+                  ? List.of(contents.operator())
+                  : contents.chain().operators());
       if (!inputs.isEmpty()) {
         bundle.copyWith(file, bundle.jars(), inputs);
       }

@@ -32,7 +32,7 @@ final class Review {
           && part.contents().operator().equals(event.operator())) {
         notes.add(
             "The test does not have %s, which the bundle was fetched for, since the chain lacks events between the cause and that line. %s"
-                .formatted(focus.id(), NoChangeHint.toReachBack(fetched)));
+                .formatted(focus.id(), NoChangeHint.toReachBack(fetched, event.epoch())));
       } else if (EventId.parse(focus.id()) == null) {
         notes.add(
             "Check that this is the right fix: it changes other events, but no output of %s, which the bundle was fetched for."
