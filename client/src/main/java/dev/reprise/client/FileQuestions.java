@@ -103,6 +103,7 @@ public final class FileQuestions {
           (answer == Answer.NEW ? fresh : repeats).add(it.question.id());
         }
       }
+      checkOneIsRead(each.getValue().stream().map(Asked::question).filter(it -> repeats.contains(it.id())).toList());
       if (!fresh.isEmpty() || !repeats.isEmpty()) {
         String url = FolderUrl.withoutLapsed(requireNonNull(commit.urls.get(each.getKey())));
         urls.put(each.getKey(), FolderUrl.withAnswered(url, fresh, repeats));
@@ -117,6 +118,26 @@ public final class FileQuestions {
       var outdated = new ClusterClient.Outdated(pipeline, "it was upgraded");
       outdated.initCause(e);
       throw outdated;
+    }
+  }
+
+  /** Equal files that came together may all ask, and can't all be repeats. */
+  static void checkOneIsRead(List<Question> repeats) {
+    Map<String, String> originals = new TreeMap<>();
+    for (Question question : repeats) {
+      String original = FileAnswers.originalIn(question);
+      if (original != null) {
+        originals.put(question.file(), original);
+      }
+    }
+    for (String file : originals.keySet()) {
+      Set<String> chain = new HashSet<>();
+      for (String at = file; at != null; at = originals.get(at)) {
+        if (!chain.add(at)) {
+          throw new IllegalArgumentException(
+              "%s and %s are copies of one another, and neither has been read: answer --new for one".formatted(at, originals.get(at)));
+        }
+      }
     }
   }
 

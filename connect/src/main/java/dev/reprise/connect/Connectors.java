@@ -149,7 +149,7 @@ public final class Connectors {
           FolderUrl.lost(url),
           FolderUrl.files(url),
           encoding,
-          FolderUrl.choices(url, this::format));
+          FolderUrl.choices(url, this::format)).declared(FolderUrl.answers(url).feed());
     }
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());

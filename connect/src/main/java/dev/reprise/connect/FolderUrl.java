@@ -1,5 +1,7 @@
 package dev.reprise.connect;
 
+import dev.reprise.connect.source.FileAnswers.Replaced;
+import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -37,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record FolderUrl(String folder, boolean follow) {
   private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|[/{,])\\*\\*/");
-  private static final int MOST_PIECES = 8;
+  private static final Pattern STANDING_ANSWERS = Pattern.compile("[?&](replaced|copies|others)=");
+ private static final int MOST_PIECES = 8;
   private static final String PUT_BACK = "put-back";
   private static final String NEW = "new.";
   private static final String REPEAT = "repeat.";
@@ -84,6 +87,11 @@ public record FolderUrl(String folder, boolean follow) {
       throw new IllegalArgumentException(
           "repeats=rotated and every= need feature level %d. Once every node runs this release, run `reprise level --raise %1$d`"
               .formatted(Gate.DECLARED_FEEDS.level()));
+    }
+    if (!Gate.ACCOUNTED_FILES.isOpenAt(level) && STANDING_ANSWERS.matcher(inputUrl).find()) {
+      throw new IllegalArgumentException(
+          "replaced=, copies= and others= need feature level %d. Once every node runs this release, run `reprise level --raise %1$d`"
+              .formatted(Gate.ACCOUNTED_FILES.level()));
     }
   }
 
@@ -154,7 +162,15 @@ public record FolderUrl(String folder, boolean follow) {
                 .map(it -> it.substring(answer.length()))
                 .collect(toSet());
     return new FileAnswers(
-        feed, questions.apply(NEW), questions.apply(REPEAT), takeFiles(options, PUT_BACK));
+        feed, questions.apply(NEW), questions.apply(REPEAT), takeFiles(options, PUT_BACK),
+   Replaced.valueOf(Objects.requireNonNullElse(options.take("replaced", "ask|grown|new", "ask, grown or new"), "ask").toUpperCase(Locale.ROOT)),
+   "new".equals(options.take("copies", "ask|new", "ask or new")),
+   takeOthers(options));
+  }
+
+  private static Predicate<String> takeOthers(Options options) {
+    String pattern = options.takeWithSlashes("others", ".+", "a pattern such as *.{lock,pid}");
+    return pattern == null ? _ -> false : glob("others", pattern);
   }
 
   private static List<String> takeAnswered(Options options) {
@@ -187,18 +203,18 @@ public record FolderUrl(String folder, boolean follow) {
    */
   public static Predicate<String> files(String inputUrl) {
     String pattern = pattern(inputUrl);
-    if (pattern.isEmpty()) {
-      return _ -> true;
-    }
+    return pattern.isEmpty() ? _ -> true : glob("files", pattern);
+  }
+
+  private static Predicate<String> glob(String option, String pattern) {
     List<PathMatcher> globs;
     try {
       globs =
-          withoutFolders(pattern)
-              .map(each -> FileSystems.getDefault().getPathMatcher("glob:" + each))
+          withoutFolders(option, pattern).map(each -> FileSystems.getDefault().getPathMatcher("glob:" + each))
               .toList();
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(
-          "files=%s is a bad option: %s".formatted(pattern, e.getDescription()), e);
+          "%s=%s is a bad option: %s".formatted(option, pattern, e.getDescription()), e);
     }
     return name -> {
       Path path = Path.of(pattern.contains("/") ? name : name.substring(name.lastIndexOf('/') + 1));
@@ -210,11 +226,11 @@ public record FolderUrl(String folder, boolean follow) {
    * The pattern with and without each of its parts that stand for any folders. In Java's globs such
    * a part needs at least one, and in everyone else's it does not.
    */
-  private static Stream<String> withoutFolders(String pattern) {
+  private static Stream<String> withoutFolders(String option, String pattern) {
     List<String> forms = List.of("");
     String[] pieces = ANY_FOLDERS.split(pattern, -1);
     if (pieces.length > MOST_PIECES) {
-      throw new IllegalArgumentException("files=" + pattern + " has too many **/");
+      throw new IllegalArgumentException(option + "=" + pattern + " has too many **/");
     }
     for (int i = 0; i < pieces.length - 1; i++) {
       String piece = pieces[i];

@@ -44,11 +44,14 @@ import org.jspecify.annotations.Nullable;
  * d/HASH/            the {@link Digest}s that release 0.4.0 left for names with that hash
  * r/ID/              how far a file with that id was read, under one of this task's names
  * i/ID/              the name that a file with that id last had, whichever task's it was
- * a//NAME            the time of writing up to which a log's archives are accounted for
- * v/ID/NAME          present once a log with that id has gone, and left no unread lines behind
- * b//PATTERN         the time of writing up to which files are older than an input of those logs
- * o//KIND            present if the files of that kind are another program's
- * s/MILLIS/KIND      the {@link Stray} verdict on a file of that kind and time of writing
+ * t//NAME            the {@link Trace} of the last file that gave records under a name
+ * p//NAME            the arrival of a name that was found to be no copy
+ * e//NAME            the equal object that stayed when one of that name went
+ * x/ID/              the {@link Account} of a file that is not input
+ * y/TRAITS/          the id of the last such file that had those traits
+ * u/ID/              present once a file that has gone has accounted for another
+ * b//SCOPE           present once the files that are older than the input have been passed over
+ * a//NAME            the time up to which release 0.7.0 had accounted for a log's archives
  * </pre>
  *
  * <p>The earlier generations of a name form a trie. Each is under the fewest of its marks that
@@ -69,11 +72,32 @@ public final class Ledger implements AutoCloseable {
   /** {@code more} says that yet others may share all the marks that the file has. */
   public record Earlier(List<FileGeneration> generations, boolean more) {}
 
-  /** What was made of a file that is not input, and whose name leads to no log. */
-  public enum Stray {
-    CLEARED,
+  /** What has become of a file that has left its name. */
+  public enum Trace {
+    /** Its id or its bytes are under a name that is not input. */
+    FOUND,
+    /** A listing found its name free. */
+    DELETED,
+    /** Another had its name at the next listing, and may be the same one, edited. */
+    DISPLACED
+  }
+
+  /** What was made of a file that is not input. */
+  public enum Verdict {
+    /** It was input. */
+    LOG,
+    /** It has just what was read of a log. */
+    ARCHIVE,
+    /** It is older than the input, or was given up. */
+    PASSED_OVER,
+    /** It was passed over, and has grown since. This is never stored. */
+    GROWN,
+    /** It may have unread lines, but is no reason to stop. */
     NAMED
   }
+
+  /** {@code length} is the file's when it was judged. */
+  public record Account(Verdict verdict, long length) {}
 
   /** Gives a file's trail, with at least so many marks if it has them. */
   public interface Marks {
@@ -129,7 +153,7 @@ public final class Ledger implements AutoCloseable {
     return switch (key[0]) {
       case "d" -> share.mayHave(Integer.parseInt(key[1]));
       case "r" -> share.has(Json.parse(value, FileRead.class).name());
-      case "i", "b" -> true;
+      case "i", "b", "x", "y", "u" -> true;
       default -> share.has(key[2]);
     };
   }
@@ -264,46 +288,72 @@ public final class Ledger implements AutoCloseable {
     return get(key('i', fileId, ""), String.class);
   }
 
-  public void noteArchivedUntil(String log, long millis) {
-    put(key('a', "", log), millis);
-  }
-
   /** 0 if none was noted. */
   public long archivedUntil(String log) throws IOException {
     return number(key('a', "", log));
   }
 
-  public void noteBeginning(String pattern, long millis) {
-    put(key('b', "", pattern), millis);
+  public void noteBeginning(String scope) {
+ put(key('b', "", scope), 1);
   }
 
-  /** 0 if none was noted. */
-  public long beginning(String pattern) throws IOException {
-    return number(key('b', "", pattern));
+  /** 0 if none was noted. Release 0.7.0 noted a time of writing under the input's pattern. */
+ public long beginning(String scope) throws IOException { return number(key('b', "", scope));
   }
 
-  public void noteAnothers(String kind) {
-    put(key('o', "", kind), 1);
+  public void noteTrace(String name, Trace trace) {
+    put(key('t', "", name), trace);
   }
 
-  public boolean isAnothers(String kind) throws IOException {
-    return number(key('o', "", kind)) > 0;
+  /** Null if the file left before traces were kept. */
+  public @Nullable Trace traceOf(String name) throws IOException {
+    return get(key('t', "", name), Trace.class);
   }
 
-  public void noteStray(String kind, long millis, Stray verdict) {
-    put(key('s', millis, kind), verdict);
+  /** Records that the file which has the name now repeats no other. */
+  public void noteOriginal(String name) throws IOException {
+    put(key('p', "", name), use(name).departures + 1);
   }
 
-  public @Nullable Stray stray(String kind, long millis) throws IOException {
-    return get(key('s', millis, kind), Stray.class);
+  public boolean isOriginal(String name) throws IOException {
+    return number(key('p', "", name)) == use(name).departures + 1;
   }
 
-  public void noteSettled(String log, String fileId) {
-    put(key('v', fileId, log), 1);
+  public void noteCopy(String gone, String copy) {
+    put(key('e', "", gone), copy);
   }
 
-  public boolean isSettled(String log, String fileId) throws IOException {
-    return number(key('v', fileId, log)) > 0;
+  public @Nullable String copyOf(String gone) throws IOException {
+    return get(key('e', "", gone), String.class);
+  }
+
+  public void noteAccount(String fileId, Account account) {
+    put(key('x', fileId, ""), account);
+  }
+
+  public @Nullable Account accountOf(String fileId) throws IOException {
+    return get(key('x', fileId, ""), Account.class);
+  }
+
+  public void noteBearer(String traits, String fileId) {
+    put(key('y', traits, ""), fileId);
+  }
+
+  public @Nullable String bearerOf(String traits) throws IOException {
+    return get(key('y', traits, ""), String.class);
+  }
+
+  /** Lets a file that has gone account for another, and returns false if it already has. */
+  public boolean useUp(String fileId) throws IOException {
+    boolean fresh = !isUsedUp(fileId);
+    if (fresh) {
+      put(key('u', fileId, ""), 1);
+    }
+    return fresh;
+  }
+
+  public boolean isUsedUp(String fileId) throws IOException {
+    return number(key('u', fileId, "")) > 0;
   }
 
   public void noteReading(String fileId, FileRead read) {

@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import java.util.List;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.InputCompression;
 import java.io.BufferedInputStream;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares a file that is not input, expanded if need be, with what was read of some logs. */
 final class ArchiveScan {
-  static final Pattern COMPRESSED = Pattern.compile("\\.(gz|gzip|zstd?|bz2|xz|lz4|zip|Z)$");
-
   private static final int HEAD_BYTES = 512;
   private static final int PIECE_BYTES = 64 << 10;
 
@@ -37,11 +36,17 @@ final class ArchiveScan {
   private final NavigableMap<Long, Integer> upTo = new TreeMap<>();
 
   private final CRC32C crc = new CRC32C();
+  private final CRC32C head = new CRC32C();
   private long length;
   private boolean compressed;
   private boolean ended;
   private boolean damaged;
   private boolean binary;
+
+  /** Reads only its start. */
+  ArchiveScan(FolderSource source, String name) throws NoSuchFileException {
+    this(source, name, List.of(), false);
+  }
 
   /**
    * @param whole whether to read on once it has differed from all the readings. Only at its end
@@ -56,7 +61,7 @@ final class ArchiveScan {
       upTo.put(read.offset(), 0);
       read.traits().starts().forEach(it -> upTo.put((long) it.length(), 0));
     }
-    compressed = COMPRESSED.matcher(name).find();
+    compressed = ArchiveNames.isCompressed(name);
     try (var file =
         new BufferedInputStream(Files.newInputStream(Path.of(source.folder.url(), name)))) {
       InputStream expanded = expand(file);
@@ -106,6 +111,7 @@ final class ArchiveScan {
       }
       for (int at = 0; at < got && length + at < HEAD_BYTES; at++) {
         binary |= piece[at] >= 0 && piece[at] < '\t';
+ head.update(piece[at]);
       }
       crc.update(piece, 0, got);
       length += got;
@@ -123,8 +129,14 @@ final class ArchiveScan {
         && end.getInt(0) == (int) expanded;
   }
 
-  boolean isFinished() {
-    return ended || damaged;
+  /** How much was read, which is all if the scan was whole. */
+  long length() {
+    return length;
+  }
+
+  /** A checksum of its first bytes. */
+  long head() {
+    return head.getValue();
   }
 
   boolean isCompressed() {
@@ -164,13 +176,12 @@ final class ArchiveScan {
     return read.offset() > 0 && length > read.offset() && startsWith(read);
   }
 
-  /** Whether it is empty, or has just what was read of any of the logs. */
-  boolean wasRead() {
-    return (ended && length == 0) || readings.stream().anyMatch(this::is);
+  boolean isEmpty() {
+    return ended && length == 0;
   }
 
   /** Whether another file starts with all that could be read of this one. */
-  private boolean starts(String other) throws IOException {
+  boolean startsFile(String other) throws IOException {
     try {
       return source.lister.length(other) >= length
           && new FileScan(source, other, length).upTo(length).read().crc32c()
@@ -180,15 +191,9 @@ final class ArchiveScan {
     }
   }
 
-  /** Whether it is a copy, perhaps an unfinished one, of a file that is still there. */
-  boolean isCopyOf(String other) throws IOException {
-    return length > 0 && isFinished() && starts(other);
-  }
-
   /** Whether the file that it is being made from lies beside it. */
   boolean isBeingCompressed() throws IOException {
-    String plain = COMPRESSED.matcher(name).replaceFirst("");
-    return damaged && !plain.equals(name) && starts(plain);
+    return ArchiveNames.isCompressed(name) && startsFile(ArchiveNames.expanded(name));
   }
 
   String describe(String log) {

@@ -1,5 +1,8 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.connect.ledger.Ledger.Trace;
+import dev.reprise.connect.source.FileAnswers.Replaced;
+import java.util.function.Predicate;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
@@ -25,21 +28,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides where to start each file that comes to one task's names.
  *
- * <p>A file is its name. Bytes that extend what was last read under that name are growth. A file
- * that provably differs from everything ever read under its name is new. Any other waits, and asks
+ * <p>A file that has the id of the last under its name is read on. One that provably differs from
+ * everything ever read under its name, and from every listed file, is new. Any other waits, and asks
  * whether it is new or a repeat. While it waits it is a partition of which nothing has been read,
  * so it holds the watermark, and its deletion stops the input. No timeout answers a question.
  */
 final class Arrivals {
   private static final Logger LOG = LoggerFactory.getLogger(Arrivals.class);
-
-  /** How long a file is named that was written again and read on. */
-  private static final long NAMED_NANOS = Duration.ofMinutes(10).toNanos();
-
-  private static final String READ_ON =
-      "was read, deleted and written again with more after the same bytes, so it is read on from"
-          + " where it was left. If its first records are new too, put them in a file of another"
-          + " name; if they always are, add repeats=new to the input's options";
 
   private static final String IN_PLACE =
       "was either touched, or overwritten with the bytes that were read from it";
@@ -47,8 +42,12 @@ final class Arrivals {
   private static final String GROWN =
       "was either appended to, or overwritten with the bytes that were read from it and more";
 
-  /** The other object's name follows. */
-  private static final String COPY = "may be a renamed or repeated copy of ";
+  /** The other file's name follows. */
+  static final String COPY = "may be a renamed or repeated copy of ";
+
+  private static final String DISPLACING =
+      "has taken the name of a file that was read, which it may be an edit of, or which may have had"
+          + " more lines where it went. A repeat passes over as many lines as were read";
 
   /** So much of a question's id stands for the file's arrival, and the rest for its bytes. */
   private static final int ARRIVAL_DIGITS = 16;
@@ -66,6 +65,9 @@ final class Arrivals {
 
     /** Whether it has no record, or part of one, that could be new. */
     boolean owesNothing;
+
+    /** Whether it has no records, and can only be new or ask once it has. */
+    boolean awaitsRecords;
 
     /** Whether it may be the very file that left, and so asks even if repeats are new. */
     boolean inPlace;
@@ -91,15 +93,23 @@ final class Arrivals {
   /** As {@link RecentlyDeleted#namelessUntil}. */
   private final long namelessUntil;
 
-  /** When each file that had been written again was read on. */
-  private final Map<String, Long> readOnAt = new HashMap<>();
+  private final EqualFiles equalFiles;
+  
+  /** The task's names that are new in the listing that is being judged. */
+  Set<String> arriving = Set.of();
+
+
+  /** The files that were there at submission, if the input has yet to commit. */
+  private final Set<String> planned;
 
   Arrivals(
       FolderSource source,
       FolderSource.Following means,
       FileAnswers answers,
-      List<Question> committed,
-      long namelessUntil) {
+      List<Question> committed, long namelessUntil, Set<String> planned) {
+    this.equalFiles = new EqualFiles(source);
+    
+    this.planned = planned;
     this.namelessUntil = namelessUntil;
     this.source = source;
     this.ledger = means.ledger();
@@ -118,8 +128,7 @@ final class Arrivals {
     Ledger.Use use = ledger.use(file.name);
     Question asked = committed.get(file.name);
     if (use.departures() == 0
-        && !asksOfCopies()
-        && asked == null
+        && (!asksOfCopies() || ledger.isOriginal(file.name)) && asked == null
         && ledger.digests(file.name).isEmpty()
         && !mayBeNameless(file.read.traits().modifiedMillis(), use)) {
       return;
@@ -132,8 +141,13 @@ final class Arrivals {
             || (asked != null
                 && asked.shared() == asked.length()
                 && answers.repeats().contains(asked.id()));
+    held.awaitsRecords = file.read.all() && asked == null && canOnlyBeCopy(use) && !source.remote && ledger.digests(file.name).isEmpty();
     file.read = file.read.withAll(held.owesNothing);
     waiting.put(file.name, held);
+  }
+
+  private boolean canOnlyBeCopy(Ledger.Use use) {
+    return use.departures() == 0 && answers.repeats().isEmpty();
   }
 
   List<String> names() {
@@ -146,7 +160,12 @@ final class Arrivals {
     if (file == null) {
       return null;
     }
-    return file.listed == null || file.question != null ? Status.WAITING : Status.CAUGHT_UP;
+    return (file.listed == null && !file.awaitsRecords) || file.question != null ? Status.WAITING : Status.CAUGHT_UP;
+  }
+
+  boolean awaitsRecords(String name) {
+    Waiting file = waiting.get(name);
+    return file != null && file.awaitsRecords;
   }
 
   boolean owesNothing(String name) {
@@ -170,9 +189,9 @@ final class Arrivals {
     return file == null ? null : file.question;
   }
 
-  /** On S3 a rename is a copy and a deletion, which may be any time apart. */
+  /** Between file systems and on S3 a rename is a copy and a deletion, any time apart. */
   boolean asksOfCopies() {
-    return source.remote && !answers.alwaysNew();
+    return !answers.copiesAreNew() && (answers.feed() == Feed.UNDECLARED || answers.feed() == Feed.LOGS);
   }
 
   boolean areLogs() {
@@ -196,9 +215,18 @@ final class Arrivals {
   /** Records a file that has gone. */
   void left(String name, ReadSoFar read, long lines) throws IOException {
     waiting.remove(name);
-    readOnAt.remove(name);
+    
     ledger.left(
         name, read.offset() == 0 ? null : read.generation(lines, source.gaveRecords(lines)));
+  }
+
+  /** Records what has become of the last file of a name, and has one that waits judged again. */
+  void traced(String name, Trace trace) throws IOException {
+    Waiting file = waiting.get(name);
+    if (file != null && trace != ledger.traceOf(name)) {
+      file.listed = null;
+    }
+    ledger.noteTrace(name, trace);
   }
 
   /** Says that the file which has just left may only have been touched. */
@@ -238,14 +266,18 @@ final class Arrivals {
       start = ask(question(scan, doubt, use, file.inPlace ? IN_PLACE : GROWN), doubt, use, file);
     } else if (returned != null) {
       start = returned;
+    } else if (likeness.provesNew() && mayBeEditOf(use.last(), name)) {
+      start = startOfDisplacing(scan, use, file);
     } else {
-      start =
-          likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
+      start = likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
               ? NEW
               : startOf(scan, entry, likeness, use, file);
     }
-    if (NEW.equals(start) && asksOfCopies() && !calledNew.contains(arrival(name, use))) {
+    if (NEW.equals(start) && asksOfCopies() && !calledNew.contains(arrival(name, use)) && !ledger.isOriginal(name)) {
       start = startOfCopy(scan, listing, use, before == null ? null : before.question, file);
+    }
+    if (NEW.equals(start) && asksOfCopies()) {
+      ledger.noteOriginal(name);
     }
     if (start == null) {
       waiting.put(name, file);
@@ -305,18 +337,16 @@ final class Arrivals {
         && !seen.readSuccessorOf(scan.name, ReadSoFar.of(last))) {
       return last;
     }
-    if (answers.alwaysNew()) {
+    if (!answers.comparesSuccessors()
+        || (answers.feed() == Feed.LOGS && Objects.requireNonNullElse(ledger.traceOf(scan.name), Trace.FOUND) == Trace.FOUND)) {
       return NEW;
     }
     // Release 0.1.0 took no checksum of what it read, so nothing shows that a file extends that.
-    if (last != null
-        && last.equals(extended)
-        && entry.length() > last.length()
+    if (answers.replaced() == Replaced.GROWN && last != null && last.equals(extended) && entry.length() > last.length()
         && !likeness.mayBePart()
         && ReadSoFar.of(last).from() == 0
         && !seen.readSuccessorOf(scan.name, ReadSoFar.of(last))) {
-      LOG.warn("{} in {} {}", scan.name, source.folder.url(), READ_ON);
-      readOnAt.put(scan.name, System.nanoTime());
+      
       return last;
     }
     if (extended == null && !scan.hasRecords()) {
@@ -326,23 +356,80 @@ final class Arrivals {
     return ask(question(scan, likeness, use, file.inPlace ? IN_PLACE : null), likeness, use, file);
   }
 
+  private boolean mayBeEditOf(@Nullable FileGeneration last, String name) throws IOException {
+    return last != null && answers.replaced() == Replaced.ASK && answers.comparesSuccessors()
+        && ledger.traceOf(name) == Trace.DISPLACED;
+  }
+
+  private @Nullable FileGeneration startOfDisplacing(FileScan scan, Ledger.Use use, Waiting file)
+      throws IOException {
+    if (!scan.hasRecords()) {
+      file.owesNothing = scan.isBare();
+      return null;
+    }
+    long lines = Objects.requireNonNull(use.last()).lines();
+    long shared = source.isText() ? scan.endOfLines(lines, scan.length()) : scan.length();
+    return askOfStart(questionOfStart(scan, shared, use, DISPLACING), scan, file);
+  }
+
   /**
-   * Where to start an object that is new to its name. Once it has been listed beside an equal one
-   * it asks, whatever becomes of that.
+   * Where to start a file that is new to its name. Once it has been listed beside one that it may be
+   * a copy of, it asks whatever becomes of that, unless both go on in different ways.
    */
   private @Nullable FileGeneration startOfCopy(
       FileScan scan, FolderListing listing, Ledger.Use use, @Nullable Question asked, Waiting file)
       throws IOException {
-    Question question = asked;
-    if (question == null || !isAboutACopy(question) || question.shared() > scan.length()) {
-      String original = equalObjects.originalOf(scan.name, listing, source);
-      if (original == null || !scan.hasRecords()) {
-        return NEW;
-      }
-      long length = scan.length();
-      String id = arrival(scan.name, use) + HexFormat.of().toHexDigits(Long.hashCode(length));
-      question = new Question(scan.name, length, length, id, COPY + original);
+    if (!source.remote && !scan.hasRecords() && !scan.isNotText()) {
+      file.awaitsRecords = canOnlyBeCopy(use) && scan.isBare();
+      file.owesNothing = scan.isBare();
+      return null; // So a copy begins.
     }
+    boolean stands = asked != null && isAboutACopy(asked) && asked.shared() <= scan.length();
+    EqualFiles.Filter mayBeRead = other -> !isSureToAsk(other, scan.name);
+    String original;
+    long shared = scan.length();
+    if (source.remote) {
+      original = stands ? null : equalObjects.originalOf(scan.name, listing, source, mayBeRead);
+    } else {
+      EqualFiles.Original found = equalFiles.originalOf(scan, listing, mayBeRead);
+      original = found == null ? null : found.name();
+      shared = found == null ? 0 : source.isText() ? scan.endOfLines(Long.MAX_VALUE, found.shared()) : found.shared();
+    }
+    if (original != null && scan.hasRecords() && !(stands && shared <= Objects.requireNonNull(asked).shared())) {
+      return askOfStart(questionOfStart(scan, shared, use, COPY + original), scan, file);
+    }
+    return asked != null && stands && (original != null || !hasPartedFrom(asked, listing))
+        ? askOfStart(asked, scan, file)
+        : NEW;
+  }
+
+  /** Whether another file will ask of this one before any of it is read. No date shows that. */
+  private boolean isSureToAsk(String other, String name) {
+    if (planned.contains(name)) {
+      return !planned.contains(other) || name.compareTo(other) < 0;
+    }
+    return name.compareTo(other) < 0 && arriving.contains(other);
+  }
+
+  /** Whether a file and the one that it asked about have each gone on with bytes of their own. */
+  private boolean hasPartedFrom(Question asked, FolderListing listing) throws IOException {
+    String original = asked.reason().substring(COPY.length());
+    Entry own = Objects.requireNonNull(listing.inputs.get(asked.file()));
+    Entry other = listing.inputs.get(original);
+    if (source.remote || other == null || asked.length() > asked.shared()) {
+      return false;
+    }
+    long shared = source.lister.sharedBytes(asked.file(), original);
+    return shared >= asked.shared() && shared < Math.min(own.length(), other.length());
+  }
+
+  private static Question questionOfStart(FileScan scan, long shared, Ledger.Use use, String reason) {
+    String id = arrival(scan.name, use) + HexFormat.of().toHexDigits(Long.hashCode(shared));
+    return new Question(scan.name, scan.length(), shared, id, reason);
+  }
+
+  private @Nullable FileGeneration askOfStart(Question question, FileScan scan, Waiting file)
+      throws IOException {
     if (answers.repeats().contains(question.id())) {
       return scan.asRead(question.shared());
     }
@@ -474,15 +561,12 @@ final class Arrivals {
                   answers.feed() == Feed.BATCHES
                       ? ". If files are only ever appended to, give the input repeats=rotated"
                       : "";
-              default -> ". If such files are always new, add repeats=new to the input's options";
+              case DISPLACING -> ". If such files are always new, add replaced=new to the input's options";
+              default ->
+                  isAboutACopy(first)
+                      ? ". If such files are always new, add copies=new, or for whole batches repeats=new, to the input's options"
+                      : ". If such files are always new, add replaced=new, or for whole batches repeats=new, to the input's options. If they are always longer copies, add replaced=grown";
             });
   }
 
-  /** Adds a sentence for each file that was lately written again and read on. */
-  void addNotices(Map<String, String> notices) {
-    readOnAt.values().removeIf(at -> System.nanoTime() - at > NAMED_NANOS);
-    for (String name : readOnAt.keySet()) {
-      notices.put(name, name + " in " + source.folder.url() + " " + READ_ON);
-    }
-  }
 }

@@ -30,8 +30,8 @@ final class EqualObjects {
   private Map<Long, List<Listed>> byLength = Map.of();
   private final Map<Long, Map<FileEnd, List<Listed>>> byEnd = new HashMap<>();
 
-  /** The name of an object that has just this one's bytes and is no newer, or null. */
-  @Nullable String originalOf(String name, FolderListing listing, FolderSource source)
+  /** The name of another object that has just this one's bytes, or null. */
+  @Nullable String originalOf(String name, FolderListing listing, FolderSource source, EqualFiles.Filter candidates)
       throws IOException {
     var own = new Listed(name, requireNonNull(listing.inputs.get(name)));
     lock.lock();
@@ -44,12 +44,11 @@ final class EqualObjects {
       for (Listed other : alike) {
         if (own.entry.version().isKnown()
             && own.entry.version().equals(other.entry.version())
-            && mayPrecede(other, own)) {
+            && !other.equals(own) && candidates.admits(other.name)) {
           return other.name;
         }
       }
-      for (Listed other : endingLike(own, alike, source)) {
-        if (mayPrecede(other, own) && haveSameBytes(own, other, source)) {
+      for (Listed other : endingLike(own, alike, source)) { if (!other.equals(own) && candidates.admits(other.name) && haveSameBytes(own, other, source)) {
           return other.name;
         }
       }
@@ -59,10 +58,32 @@ final class EqualObjects {
     }
   }
 
-  /** S3 keeps times to the second, so of two with one time either may be the copy. */
-  private static boolean mayPrecede(Listed other, Listed own) {
-    return !other.name.equals(own.name)
-        && other.entry.modifiedMillis() <= own.entry.modifiedMillis();
+  /** The name of an object that has the bytes of one that has gone and is no older, or null. */
+  @Nullable String laterCopyOf(ReadSoFar gone, FolderListing listing, FolderSource source)
+      throws IOException {
+    FileTraits was = gone.traits();
+    lock.lock();
+    try {
+      index(listing);
+      for (Listed other : byLength.getOrDefault(gone.offset(), List.of())) {
+        if (other.entry.modifiedMillis() >= was.modifiedMillis()
+            && ((was.id().isKnown() && was.id().equals(other.entry.version()))
+                || (was.end().isKnown() && was.end().equals(endOf(other, source))
+                    && gone.startsFile(source.folder, other.name)))) {
+          return other.name;
+        }
+      }
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private FileEnd endOf(Listed object, FolderSource source) throws IOException {
+    if (!ends.containsKey(object)) {
+      ends.put(object, end(object, source));
+    }
+    return requireNonNull(ends.get(object));
   }
 
   private void index(FolderListing listing) {

@@ -15,10 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out from a listing what has become of one followed file, and throws if that is harmful. */
 final class FileFate {
-  static final String SUCCEEDED_TOO_SOON =
-      "was replaced before all of it had been read (if by a copy of itself, leave out"
-          + " repeats=new until that has been read)";
-
   private static final int HEAD_BYTES = 4096;
 
   private final FollowedFile file;
@@ -41,6 +37,11 @@ final class FileFate {
     this.listing = listing;
     this.recent = recent;
     this.cameSince = cameSince;
+  }
+
+  static String succeededTooSoon(FileAnswers answers) {
+    return "was replaced before all of it had been read (if by a copy of itself, %s until that has been read)"
+        .formatted(answers.comparesSuccessors() ? "add replaced=grown" : answers.feed() == FileAnswers.Feed.BATCHES || answers.feed() == FileAnswers.Feed.EITHER ? "leave out repeats=new" : "leave out repeats= and replaced=");
   }
 
   static IOException renamed(FolderSource source, String name, String other) {
@@ -77,6 +78,9 @@ final class FileFate {
         && seen.sawReplaced(file.name, file.read)) {
       return false; // It was seen to go, so what has its name is judged afresh, whatever its bytes.
     }
+    if (!file.watch.repeatsAreNew() && file.mayHaveGrownByReplacementIn(listing)) {
+      return false; // What has its name asks, and has all of its bytes.
+    }
     boolean succeeded = file.hasSuccessorIn(listing);
     now = succeeded ? null : now;
     boolean tookForNew = seen.tookForNew(file.name, file.read);
@@ -93,12 +97,12 @@ final class FileFate {
         && otherName() == null) {
       source.goOnWithout(file.name, "was cut or replaced before any of its records had been read");
     }
-    if (now != null
-        && now.length() > file.read.offset()
-        && !file.waitsWithNothingNewAt(now.length())) {
+    boolean intact = now != null && isIntact(now);
+    
+    if (now != null && now.length() > file.read.offset() && !file.waitsWithNothingNewAt(now.length())
+        && (intact || !file.watch.isOnlyAppendedTo() || !file.watch.asksOfSuccessors())) {
       file.owe();
     }
-    boolean intact = now != null && isIntact(now);
     if (intact
         && (source.remote || file.gaveRecords() || requireNonNull(now).id().equals(file.id()))) {
       return true;
@@ -106,12 +110,13 @@ final class FileFate {
     String other = otherName();
     if (other == null) {
       if (now != null && !intact) {
-        file.noteChanged();
-        throw file.changed();
-      }
+        if (file.watch.isOnlyAppendedTo() && file.watch.asksOfSuccessors() && file.read.all()) {
+          return false; // A log that was truncated in place asks once it has lines again.
+        }
+        file.noteChanged(); throw file.changed(); }
       if (now == null && !file.read.all()) {
         if (succeeded) {
-          source.goOnWithout(file.name, SUCCEEDED_TOO_SOON);
+          source.goOnWithout(file.name, file.watch.succeededTooSoon());
         } else if (asked == null) {
           source.goOnWithout(file.name, "was deleted before all of it had been read");
         } else if (Arrivals.isAboutACopy(asked) || !wasCopiedToNewObject()) {
@@ -136,8 +141,7 @@ final class FileFate {
         || !file.read.startsFile(source.folder, other)) {
       file.owe();
       throw renamedAway(source, file.name, other);
-    } else if (now != null && !intact) {
-      file.noteChanged();
+    } else if (now != null && !intact && !file.watch.asksOfSuccessors()) { file.noteChanged();
       throw file.changed();
     }
     return intact;

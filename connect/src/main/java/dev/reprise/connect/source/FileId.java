@@ -29,6 +29,11 @@ record FileId(long number, int stamp) {
     return number + " " + stamp;
   }
 
+  static FileId ofKey(String key) {
+    String[] parts = key.split(" ", 2);
+    return new FileId(Long.parseLong(parts[0]), Integer.parseInt(parts[1]));
+  }
+
   boolean isKnown() {
     return number != 0;
   }

@@ -117,10 +117,15 @@ public record FileRange(
           }
         });
     if (planned != null) {
+      // A plan has one name of a hard link, unless a release up to 0.7.0 made it.
       return PlannedFiles.among(
           all,
           planned,
-          name -> lister.changedMillis(name, Objects.requireNonNull(listing.entry(name))),
+          name -> {
+            Entry entry = Objects.requireNonNull(listing.entry(name));
+            boolean second = listing.withId(entry.id()).indexOf(name) > 0;
+            return second ? Long.MAX_VALUE : lister.changedMillis(name, entry);
+          },
           givenUp);
     }
     if (digest.equals(digest(all.keySet()))) {

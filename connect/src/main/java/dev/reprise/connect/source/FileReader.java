@@ -29,7 +29,7 @@ abstract sealed class FileReader implements Source.Reader
   final Store folder;
   final String name;
   final @Nullable FramedFile framed;
-  private final Lookahead ahead;
+  final Lookahead ahead;
   volatile ReadSoFar read;
   volatile long linesRead;
 

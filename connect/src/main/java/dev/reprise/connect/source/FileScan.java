@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.formats.InputCompression;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -123,13 +124,41 @@ final class FileScan {
 
   /** Whether it has a whole record, or any part of a block. */
   boolean hasRecords() throws IOException {
-    int header = source.hasHeaders() || hasBlocks() ? 1 : 0;
-    return trail(header + 1).count() > header;
+    return trail(marksOfARecord()).count() >= marksOfARecord();
+  }
+
+  /** How many marks a file has once it has a record. */
+  int marksOfARecord() {
+    return source.hasHeaders() || hasBlocks() ? 2 : 1;
+  }
+
+  /** Where the last of its first so many lines ends that lies within so many bytes. */
+  long endOfLines(long lines, long bytes) throws IOException {
+    long end = 0;
+    long left = lines;
+    for (long at = 0; at < bytes && left > 0; at += PIECE_BYTES) {
+      var piece = new byte[(int) Math.min(PIECE_BYTES, bytes - at)];
+      var _ = read(at, ByteBuffer.wrap(piece), piece.length);
+      for (int i = 0; i < piece.length && left > 0; i++) {
+        if (piece[i] == '\n') {
+          end = at + i + 1;
+          left--;
+        }
+      }
+    }
+    return end;
   }
 
   /** Whether it is empty, or ends with its header. */
   boolean isBare() throws IOException {
     return length == 0 || (!hasRecords() && trail.count() == 1 && (endsLine || hasBlocks()));
+  }
+
+  /** Whether it should be text, and starts as another kind of file does. */
+  boolean isNotText() throws IOException {
+    var start = new byte[(int) Math.min(length, FIRST_PIECE_BYTES)];
+    int got = read(0, ByteBuffer.wrap(start), start.length);
+    return got > 0 && source.isText() && InputCompression.notText(new Bytes(start, 0, got)) != null;
   }
 
   private boolean hasBlocks() {

@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import java.nio.file.NoSuchFileException;
+import java.io.IOException;
 import dev.reprise.connect.ledger.FileEnd;
 import dev.reprise.connect.ledger.Trail;
 import java.util.ArrayList;
@@ -76,6 +78,21 @@ record FileTraits(
           .append(end.crc32c());
       starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
       note.append(volume == 0 ? "" : " " + volume).append(trail.note());
+    }
+  }
+
+  /**
+   * Whether another file that has this unread one's name may be a later batch, and neither a copy
+   * of it nor a mended one. An object's end may have been read after it was replaced.
+   */
+  boolean mayBeSucceededBy(FolderListing.Entry now, FolderSource source, String name)
+      throws IOException {
+    try {
+      return end.isKnown()
+          && (source.remote ? now.version().isKnown() && !now.version().equals(id) : now.length() > length)
+          && !end.isMissingFrom(source.folder, name);
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.reprise.connect.source;
 
+import static java.util.function.Predicate.not;
+import java.util.Optional;
+import java.util.HashMap;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
@@ -36,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FolderLister {
   private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
-  private static final String ATTRIBUTES =
+  private static final int MOST_TRIES = 5;
+ private static final String ATTRIBUTES =
       "unix:ino,size,lastModifiedTime,isDirectory,isRegularFile,isSymbolicLink,";
 
   private final Store folder;
@@ -48,8 +52,8 @@ final class FolderLister {
   /** The attribute that has a time of birth. A test may stand for a file system that has none. */
   volatile String birth = "creationTime";
 
-  /** Whether a deep listing has all the files in hidden folders, and not only the sought ones. */
-  volatile boolean notesHidden;
+  /** The files in hidden folders that a deep listing has besides the sought ones. */
+  volatile Predicate<String> notesHidden = _ -> false;
 
   FolderLister(Store folder, Predicate<String> pattern) {
     this.folder = folder;
@@ -68,11 +72,6 @@ final class FolderLister {
 
   static boolean isInHiddenFolder(String name) {
     return HIDDEN.matcher(name.substring(0, name.lastIndexOf('/') + 1)).find();
-  }
-
-  /** The name that a file would have if it were moved up from each hidden folder. */
-  static String outOfHiddenFolders(String name) {
-    return name.replaceAll("(?<=^|/)[._][^/]*/", "");
   }
 
   /** {@code sought} has the inodes that are to be noted even under names that are not input. */
@@ -94,6 +93,26 @@ final class FolderLister {
       listing.directory = after != null && before.isSameAs(after) ? after : null;
     }
     return listing;
+  }
+
+  /**
+   * A listing that lacks no file which was there all along. One that a rename overtakes may have
+   * neither name, but the listing before it then has the old one.
+   */
+  FolderListing listWhole() throws IOException {
+    FolderListing listing = list(false, Set.of());
+    for (int tries = 1; ; tries++) {
+      Set<String> before = listing.inputs.keySet();
+      listing = list(false, Set.of());
+      Optional<String> gone = before.stream().filter(not(listing.inputs::containsKey)).findFirst();
+      if (gone.isEmpty()) {
+        return listing;
+      } else if (tries == MOST_TRIES) {
+        throw new IllegalArgumentException(
+            "files keep leaving %s as it is listed, such as %s, so a renamed one could be missed: pause what moves them, or leave them out with files=PATTERN"
+                .formatted(folder.url(), gone.get()));
+      }
+    }
   }
 
   private void listObjects(FolderListing listing) throws IOException {
@@ -164,10 +183,6 @@ final class FolderLister {
         Files.readAttributes(requireNonNull(root).resolve(name), ATTRIBUTES + birth), null);
   }
 
-  long bornMillis(String name) throws IOException {
-    return ((FileTime) Files.getAttribute(requireNonNull(root).resolve(name), birth)).toMillis();
-  }
-
   /** Whether a file has a time of birth. If not, Java gives its time of writing for that. */
   boolean knowsBirthOf(String name) throws IOException {
     Path file = requireNonNull(root).resolve(name).toRealPath();
@@ -181,29 +196,6 @@ final class FolderLister {
     return false;
   }
 
-  /**
-   * The files beside one of a directory's, that pass a test of their names and were born after it.
-   */
-  Map<String, Entry> youngerBeside(String name, Predicate<String> wanted) throws IOException {
-    Path file = requireNonNull(root).resolve(name);
-    Map<String, Entry> found = new TreeMap<>();
-    try (var beside = Files.newDirectoryStream(requireNonNull(file.getParent()))) {
-      var born = (FileTime) Files.getAttribute(file, birth);
-      for (Path other : beside) {
-        if (wanted.test(String.valueOf(other.getFileName()))) {
-          var stat = Files.readAttributes(other, ATTRIBUTES + birth, NOFOLLOW_LINKS);
-          if (is("isRegularFile", stat)
-              && born.compareTo((FileTime) requireNonNull(stat.get(birth))) < 0) {
-            found.put(root.relativize(other).toString(), entry(stat, null));
-          }
-        }
-      }
-    } catch (NoSuchFileException _) {
-      // One has just been compressed or deleted, and what was found by then still holds.
-    }
-    return found;
-  }
-
   /** Whether two names are one file, and not files of two devices that have the same inode. */
   boolean areOneFile(String name, String other) throws IOException {
     try {
@@ -213,14 +205,43 @@ final class FolderLister {
     }
   }
 
+  /** The inputs that are a hard link to one with an earlier name. */
+  Set<String> secondNames(FolderListing listing) throws IOException {
+    Map<Long, String> firstNames = new HashMap<>();
+    Set<String> second = new HashSet<>();
+    for (var file : root == null ? Map.<String, Entry>of().entrySet() : listing.inputs.entrySet()) {
+      String first = firstNames.putIfAbsent(file.getValue().id().number(), file.getKey());
+      if (first != null && areOneFile(first, file.getKey())) {
+        second.add(file.getKey());
+      }
+    }
+    return second;
+  }
+
   /** Whether one file of a directory starts with all that another has. */
   boolean hasAllOf(String name, String other) throws IOException {
     try {
-      long differsAt = Files.mismatch(requireNonNull(root).resolve(name), root.resolve(other));
-      return differsAt < 0 || differsAt == length(other);
+      return sharedBytes(name, other) >= length(other);
     } catch (NoSuchFileException _) {
       return false;
     }
+  }
+
+  /** How many first bytes two files of a directory have in common, or -1 if one has gone. */
+  long sharedBytes(String name, String other) throws IOException {
+    try {
+      long differsAt = Files.mismatch(requireNonNull(root).resolve(name), root.resolve(other));
+      return differsAt < 0 ? length(other) : differsAt;
+    } catch (NoSuchFileException _) {
+      return -1;
+    }
+  }
+
+  /** Whether a link leads out of the folder to the file, and not to a folder that has it. */
+  boolean isLinkOut(String name) throws IOException {
+    return root != null
+        && Files.isSymbolicLink(root.resolve(name))
+        && !root.resolve(name).toRealPath().startsWith(root.toRealPath());
   }
 
   /** A file may have been swapped for a link since it was listed. */
@@ -328,7 +349,7 @@ final class FolderLister {
         }
         if (isFaithful(name) && !isInHiddenFolder(name)) {
           listing.passedOver.put(name, entry);
-        } else if (notesHidden && isFaithful(name)) {
+        } else if (isFaithful(name) && notesHidden.test(name)) {
           listing.hidden.put(name, entry);
         }
       } else if (!isFaithful(name)) {

@@ -61,7 +61,7 @@ final class FolderListing {
     }
   }
 
-  final long nanos = System.nanoTime();
+  final long nanos;
   final NavigableMap<String, Entry> inputs = new TreeMap<>();
 
   /** Whether it looked in hidden folders, which may be large archives. */
@@ -91,7 +91,24 @@ final class FolderListing {
   private volatile @Nullable Map<Long, List<String>> byInode;
 
   FolderListing(boolean deep) {
+    this(deep, System.nanoTime());
+  }
+
+  private FolderListing(boolean deep, long nanos) {
     this.deep = deep;
+    this.nanos = nanos;
+  }
+
+  /**
+   * A bucket's listing with the objects that only an earlier one has. Each may have been renamed to
+   * a page that had been passed, so it has left only once two listings lack it.
+   */
+  FolderListing keeping(FolderListing earlier) {
+    var both = new FolderListing(deep, nanos);
+    both.inputs.putAll(earlier.inputs);
+    both.inputs.putAll(inputs);
+    both.unusable.putAll(unusable);
+    return both;
   }
 
   @Nullable Entry entry(String name) {

@@ -102,6 +102,7 @@ public final class FolderSource implements Source {
   private byte[] buffer = new byte[0];
 
   private int unfinished;
+ private boolean hasLogs;
 
   final FileChoices choices;
   List<String> expected = List.of();
@@ -134,6 +135,12 @@ public final class FolderSource implements Source {
     this.encoding = encoding;
     this.follow = follow;
     this.open = !follow && folder instanceof DirectoryStore local ? new OpenFiles(local) : null;
+  }
+
+  /** Says for the plan what the input declares. */
+  public FolderSource declared(FileAnswers.Feed feed) {
+    hasLogs = feed == FileAnswers.Feed.LOGS;
+    return this;
   }
 
   /** Says that the files which were given up have been gone on without, in an earlier commit. */
@@ -173,14 +180,16 @@ public final class FolderSource implements Source {
 
   @Override
   public List<Partition> plan() throws IOException {
-    FolderListing listing = lister.list(false, Set.of());
-    if (!remote && listing.directory == null) {
+    FolderListing listing = follow ? lister.list(false, Set.of()) : lister.listWhole();
+ if (!remote && listing.directory == null) {
       refuseIfNoFolder();
     }
     if (!listing.unusable.isEmpty()) {
       throw new IllegalArgumentException(listing.unusable.firstEntry().getValue());
     }
     var files = listing.inputs;
+    // If the folder is followed, a second name's task finds it, and names it.
+    files.keySet().removeAll(lister.secondNames(listing));
     if (files.isEmpty() && !follow) {
       throw new IllegalArgumentException(
           "an input must be a folder of files, but %s has 0 to read".formatted(folder.url()));
@@ -205,17 +214,15 @@ public final class FolderSource implements Source {
     }
     for (String name : files.keySet()) {
       refuseUnlessFollowable(name, IllegalArgumentException::new);
-    }
-    // A second name of a file is left for its task to find, and to name.
-    Map<Long, String> firstNames = new HashMap<>();
-    List<Partition> partitions = new ArrayList<>();
-    for (var file : files.entrySet()) {
-      String first = firstNames.putIfAbsent(file.getValue().id().number(), file.getKey());
-      if (first == null || !lister.areOneFile(first, file.getKey())) {
-        partitions.add(new Partition(file.getKey(), Cursor.START, file.getValue().length()));
+      if (hasLogs && lister.isLinkOut(name)) {
+        throw new IllegalArgumentException(
+            "%s in %s is a link to a log in another folder, where its rotations can't be followed: give that folder as the input, or link to the folder"
+                .formatted(name, folder.url()));
       }
     }
-    return partitions;
+    return files.entrySet().stream()
+        .map(it -> new Partition(it.getKey(), Cursor.START, it.getValue().length()))
+        .toList();
   }
 
   /** A followed folder may be made later, but not under these names. */
@@ -230,7 +237,7 @@ public final class FolderSource implements Source {
     }
     if (name.matches(".*[?&][\\w.]+=.*")) {
       throw new IllegalArgumentException(
-          "%s is not an option of an input folder; give follow, files, lost, put-back, repeats, every, rate or idle"
+          "%s is not an option of an input folder; give follow, files, lost, put-back, repeats, replaced, copies, others, every, rate or idle"
               .formatted(name.substring(name.indexOf('?') + 1)));
     }
   }

@@ -1,5 +1,8 @@
 package dev.reprise.connect.source;
 
+import java.util.Optional;
+import dev.reprise.connect.ledger.Ledger.Trace;
+import dev.reprise.connect.source.FileAnswers.Replaced;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source;
@@ -63,7 +66,9 @@ final class FolderWatch {
   private final FileAnswers answers;
   private final RecentlyDeleted deleted;
   private final RotatedLogs rotated;
-  private final LogArchives archives;
+  private final @Nullable LogArchives archives;
+ private final @Nullable RenamedBatches renamedBatches;
+ private final boolean keepsAccounts;
   private final GrownElsewhere grown;
   private final FormerNames formerNames;
   private final Map<String, FollowedFile> open = new TreeMap<>();
@@ -98,6 +103,7 @@ final class FolderWatch {
 
   private boolean started;
   private boolean away;
+ private boolean hasGrownInPlace;
   private boolean admitted = true;
   private long round;
 
@@ -125,25 +131,33 @@ final class FolderWatch {
     this.newMeansBatches =
         Gate.DECLARED_FEEDS.isOpenAt(means.level())
             && (!saysNew
-                || ReadInFolder.isBeforeFirstEpoch(restored)
-                || restored.stream()
+                || means.answers().replaced() == Replaced.NEW || ReadInFolder.isBeforeFirstEpoch(restored) || restored.stream()
                     .map(TaskSnapshot::ledger)
                     .anyMatch(it -> it != null && it.newMeansBatches()));
-    this.answers =
-        saysNew && !newMeansBatches ? means.answers().with(Feed.EITHER) : means.answers();
+    FileAnswers given = means.answers().atLevel(means.level(), source.remote);
+    this.answers = saysNew && !newMeansBatches ? given.with(Feed.EITHER) : given;
+    this.keepsAccounts = Gate.ACCOUNTED_FILES.isOpenAt(means.level());
     Ledger ledger = means.ledger();
     ledger.restore(restored, share);
     List<FileRead> left = restored.stream().flatMap(task -> task.deleted().stream()).toList();
     this.deleted = new RecentlyDeleted(owns, left);
     var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
-    this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil());
+    Set<String> planned = ReadInFolder.isBeforeFirstEpoch(restored) ? positions.stream().map(FileRead::name).collect(Collectors.toSet()) : Set.of();
+    this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil(), planned);
     boolean areLogs = arrivals.areLogs() && Gate.DECLARED_FEEDS.isOpenAt(means.level());
     this.rotated = new RotatedLogs(source, means, deleted, areLogs, gone::add);
-    this.archives = new LogArchives(source, means, deleted, owns, positions, left);
-    if (checksArchives()) {
-      archives.strays.restore(restored, seen.expected());
+    boolean hasArchives = !source.remote && (keepsAccounts ? answers.feed() != Feed.BATCHES : areLogs && isOnlyAppendedTo());
+    this.archives = hasArchives ? new LogArchives(source, means, owns, arrivals, restored) : null;
+    if (archives != null) {
+      source.lister.notesHidden = archives::watches;
     }
-    source.lister.notesHidden = checksArchives();
+    boolean readsCopies = source.remote && !arrivals.asksOfCopies() && !answers.copiesAreNew();
+    this.renamedBatches = readsCopies ? new RenamedBatches(source, means) : null;
+    if (renamedBatches != null) {
+      for (FileRead file : deleted.files().toList()) {
+        renamedBatches.restore(file);
+      }
+    }
     this.grown = new GrownElsewhere(source, ledger, rotated);
     this.formerNames = new FormerNames(source, owns, ledger, this::readOf);
     for (TaskSnapshot task : restored) {
@@ -155,8 +169,11 @@ final class FolderWatch {
         }
       }
     }
-    for (FileRead file : positions) {
-      formerNames.restore(file);
+    Set<String> asking = asked.stream().map(LedgerSnapshot.Question::file).collect(Collectors.toSet());
+    for (FileRead file : positions) { formerNames.restore(file);
+      if (asking.contains(file.name())) {
+        formerNames.agreeTo(file); // Or a hard link would be read in its place.
+      }
       if (RotatedName.is(file.name())) {
         continue;
       }
@@ -183,6 +200,10 @@ final class FolderWatch {
     return file == null ? null : file.read;
   }
 
+  String succeededTooSoon() {
+    return FileFate.succeededTooSoon(answers);
+  }
+
   boolean repeatsAreNew() {
     return answers.alwaysNew();
   }
@@ -192,15 +213,25 @@ final class FolderWatch {
    * feed may delete an object as it puts an equal one, but not before its records are committed.
    */
   private boolean suspectsCopiesOf(FollowedFile file) {
-    return !source.remote || !answers.isDeclared() || file.read.offset() > file.offsetAtBarrier;
+    return file.read.offset() > file.offsetAtBarrier || !copiesMayBeBatches();
+  }
+
+  private boolean copiesMayBeBatches() {
+    return source.remote && answers.isDeclared() && !arrivals.asksOfCopies();
+  }
+
+  /** Whether another file that starts with all of the last one is read on without a question. */
+  boolean takesLongerForGrowth() {
+    return answers.replaced() == Replaced.GROWN;
+  }
+
+  /** Whether another file under a name that was read may ask, if the last was accounted for. */
+  boolean asksOfSuccessors() {
+    return answers.replaced() == Replaced.ASK && answers.comparesSuccessors();
   }
 
   boolean isOnlyAppendedTo() {
     return answers.feed() == Feed.LOGS;
-  }
-
-  private boolean checksArchives() {
-    return rotated.areDeclared() && isOnlyAppendedTo();
   }
 
   /** Whether a file must stay as it was found. An object can't be written to in place. */
@@ -218,6 +249,12 @@ final class FolderWatch {
     FolderListing made = means.listings().newest();
     return made != null
         && made.inputs.values().stream().limit(1).allMatch(it -> it.version().isKnown());
+  }
+
+  /** An object's version in a listing that begins now. */
+  FileId versionNow(String name) throws IOException {
+    Entry entry = listAfter(System.nanoTime(), false).inputs.get(name);
+    return entry == null ? FileId.UNKNOWN : entry.version();
   }
 
   FolderListing listing() {
@@ -284,6 +321,9 @@ final class FolderWatch {
     // Logs may have been rotated to a hidden folder.
     judge(listAfter(cameAt - listing.nanos > 0 ? cameAt : listing.nanos, isOnlyAppendedTo()));
     formerNames.barrier();
+    if (archives != null) {
+      archives.barrier();
+    }
     ToLongFunction<String> alike = RenamedFiles.alike(listing, source.remote);
     for (FollowedFile file : open.values()) {
       if (listing.inputs.containsKey(file.name)) {
@@ -312,6 +352,7 @@ final class FolderWatch {
     if (!isAway(made) && ((!started && !source.remote && seeksAnyAtFirst()) || anyHasLeft(made))) {
       seek();
       listing = listAfter(made.nanos, true);
+      listing = source.remote ? listing.keeping(made) : listing;
     }
     away = isAway(listing);
     if (away) {
@@ -340,13 +381,12 @@ final class FolderWatch {
 
   private boolean seeksAnyAtFirst() {
     return seen.expectsAny(owns)
-        || checksArchives()
-        || deleted.files().anyMatch(it -> open.containsKey(RotatedName.logOf(it.name())));
+        || archives != null || deleted.files().anyMatch(it -> open.containsKey(RotatedName.logOf(it.name())));
   }
 
   private boolean anyHasLeft(FolderListing made) throws IOException {
     for (FollowedFile file : open.values()) {
-      if (hasLeft(file, made) || (!source.remote && file.hasSuccessorIn(made))) {
+      if (hasLeft(file, made) || (!source.remote && (file.hasSuccessorIn(made) || file.isShorterIn(made)))) {
         return true;
       }
     }
@@ -409,17 +449,19 @@ final class FolderWatch {
         .sorted(Comparator.comparingLong(it -> it.getValue().entry.modifiedMillis()))
         .forEach(it -> deleted.left(it.getKey()));
     long now = System.currentTimeMillis();
-    Map<String, ReadSoFar> readBefore = new HashMap<>();
-    open.forEach((name, file) -> readBefore.put(name, file.read));
+    
     rotated.judge(listing);
-    for (FollowedFile file : List.copyOf(open.values())) {
+  for (FollowedFile file : List.copyOf(open.values())) {
       if (handOverIfRotated(file, now)) {
         continue;
       }
       noteIfMovedWhileEmpty(file, now);
       if (!waitsFor(file.name) && !stays(file, recent)) {
-        boolean inPlace = file.showsOverwritingIn(listing) || file.isTouchedBatchIn(listing);
-        retire(file, now);
+        boolean inPlace = file.showsOverwritingIn(listing) || file.isTouchedBatchIn(listing); retire(file, now);
+        
+        if (renamedBatches != null && file.gaveRecords()) {
+          renamedBatches.left(file.name, file.read, listing);
+        }
         if (inPlace) {
           arrivals.cameInPlace(file.name);
         }
@@ -428,11 +470,10 @@ final class FolderWatch {
 
     if (!started) {
       rotated.adoptUndone(owns, listing);
-      new OwedFiles(source, listing, open).check(seen, owns, answers);
+      new OwedFiles(source, listing, open, name -> gone.contains(name) || arrivals.questionOf(name) != null).check(seen, owns, answers, copiesMayBeBatches());
     }
-    rotated.checkNoneWasMissed(listing);
-    if (checksArchives()) {
-      archives.check(listing, readBefore);
+    if (archives != null) {
+      archives.check(listing, deleted.files());
     }
     if (round == 1) {
       formerNames.recall(listing);
@@ -456,6 +497,9 @@ final class FolderWatch {
             : null;
     if (path != null) {
       retire(file, nowMillis);
+      if (keepsAccounts && file.gaveRecords()) {
+        arrivals.traced(file.name, Trace.FOUND);
+      }
       rotated.adopt(new FileRead(file.name, 0, file.read.cursor().note(), 0, 0), path, listing);
     }
     return path != null;
@@ -483,6 +527,14 @@ final class FolderWatch {
     seen.gone(file.name);
     ReadSoFar read = file.read;
     arrivals.left(file.name, read, file.linesRead);
+    if (keepsAccounts && file.gaveRecords()) {
+      boolean displaced =
+          listing.inputs.containsKey(file.name)
+              && !source.remote
+              && !source.lost.contains(file.name)
+              && !seen.readSuccessorOf(file.name, read);
+      arrivals.traced(file.name, displaced ? Trace.DISPLACED : Trace.DELETED);
+    }
     if (read.offset() > 0) {
       String brief = read.with(read.traits().with(Trail.NONE)).cursor().note();
       var left = new FileRead(file.name, read.offset(), brief, file.linesRead, nowMillis);
@@ -500,16 +552,15 @@ final class FolderWatch {
       return false;
     }
     if (now == null || !now.equals(file.listed) || rewritten) {
-      // Whoever renames an object has both names for a moment.
-      long after =
-          source.remote ? Math.min(file.listedInRound, settledRound()) : file.listedInRound;
+      // Whoever renames by copying has both names for a moment.
+      long after = source.remote || arrivals.asksOfCopies() ? Math.min(file.listedInRound, settledRound()) : file.listedInRound;
       Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
       if (!new FileFate(file, listing, suspectsCopiesOf(file) ? recent : List.of(), cameSince)
           .stays(seen, arrivals.questionOf(file.name))) {
         return false;
       }
-      file.listed = now;
-      FileId version = requireNonNull(now).version().isKnown() ? now.version() : file.id();
+      hasGrownInPlace |= answers.feed() == Feed.EITHER && !source.remote && file.gaveRecords() && requireNonNull(now).length() > file.read.traits().length();
+      file.listed = now; FileId version = requireNonNull(now).version().isKnown() ? now.version() : file.id();
       FileTraits was = file.read.traits();
       Entry batch =
           rewritten && file.holdsBatch()
@@ -607,27 +658,46 @@ final class FolderWatch {
                 ? Parallel.map(Thread::startVirtualThread, names, this::objectId)
                 : names.stream().map(it -> entry(it).id()).toList())
             .iterator();
-    for (String name : names) {
-      try {
+    arrivals.arriving = Set.copyOf(names);
+    for (String name : names) { try {
         admit(name, entry(name), ids.next(), found);
       } catch (NoSuchFileException _) {
         arrivals.drop(name); // It has gone since it was listed.
       }
     }
 
-    seek();
-    source.forgetLost(); // All that was missing has been judged by now.
+    arrivals.arriving = Set.of();
+    if (renamedBatches != null) {
+      renamedBatches.addNotices(listing, notices);
+    }
+    seek(); source.forgetLost(); // All that was missing has been judged by now.
     formerNames.settle(listing);
     grown.look(listing, deleted.files());
     found.addAll(rotated.takeBegun());
     grown.addNotices(listing, notices);
-    arrivals.addNotices(notices);
-    String question = arrivals.firstQuestion();
-    notice =
-        question != null
-            ? question
-            : notices.values().stream().findFirst().or(archives.strays::notice).orElse(null);
+    if (hasGrownInPlace && keepsAccounts) {
+      notices.put("", "the input %s has had repeats=new since release 0.6.0, so a file that grew in place was read on, though it may have been overwritten with a longer batch. Give it repeats=rotated if its files are logs, or add replaced=new if they are batches".formatted(source.folder.url()));
+    }
+    List<String> all = new ArrayList<>(notices.values());
+    Stream.ofNullable(arrivals.firstQuestion()).forEach(all::addFirst);
+    Optional.ofNullable(archives).flatMap(LogArchives::notice).ifPresent(all::add);
+    notice = all.isEmpty() ? null : all.getFirst() + (all.size() == 1 ? "" : " (and %d more to come)".formatted(all.size() - 1));
     return found;
+  }
+
+  /** Spares the first records of a file that came empty the wait for a listing. */
+  void judgeIfWritten(FollowedFile file) throws IOException {
+    try {
+      if (source.lister.length(file.name) == file.read.traits().length()) {
+        return;
+      }
+    } catch (NoSuchFileException _) {
+      return;
+    }
+    lookNow();
+    if (!file.gone && !waitsFor(file.name)) {
+      judgeAgain(file, new ArrayList<>());
+    }
   }
 
   /** Judges a file that waits and has changed, or that this attempt has yet to judge. */

@@ -42,7 +42,7 @@ final class FollowedFile extends FileReader {
   private static final int PIECE_BYTES = 1 << 20;
   private static final ReadSoFar NOTHING = ReadSoFar.of(Cursor.START);
 
-  private final FolderWatch watch;
+  final FolderWatch watch;
 
   /** Where the rest of a line may be passed over, by the operator's word, or -1. */
   private final long givenUpAt;
@@ -59,6 +59,7 @@ final class FollowedFile extends FileReader {
 
   private long grewAt = System.nanoTime();
   private long lookedAt;
+ private long fetchesChecked;
   private boolean passingOver;
   private boolean mayBeMended;
 
@@ -108,18 +109,45 @@ final class FollowedFile extends FileReader {
       return true;
     }
     boolean moved = listing.hasMovedSince(read.traits());
-    if (watch.repeatsAreNew()) {
-      // A file that may be mended, or has been given up, has no end noted.
+    if (watch.takesLongerForGrowth() && watch.repeatsAreNew() && listing.withId(id()).isEmpty()
+        && (gaveRecords() ? read.startsFile(folder, name) : !isReplaced())) {
+      return false;
+    }
+    if (watch.repeatsAreNew()) { // A file that may be mended, or has been given up, has no end noted.
       return (gaveRecords() || (read.all() ? read.offset() > 0 : read.traits().end().isKnown()))
           && source.isAnotherFile(name, read.traits(), now, moved);
     }
-    return gaveRecords()
-        && read.all()
-        && read.from() == 0
-        && now.length() == read.offset()
-        && now.length() == read.traits().length()
-        && source.isAnotherFile(name, read.traits(), now, moved)
-        && read.startsFile(folder, name);
+    if (!gaveRecords()) {
+      return watch.asksOfSuccessors()
+          && !watch.arrivals.keepsUnread(name)
+          && source.isAnotherFile(name, read.traits(), now, moved)
+          && read.traits().mayBeSucceededBy(now, source, name);
+    }
+    return mayHaveGrownByReplacementIn(listing) || (read.all() && read.from() == 0 && now.length() == read.offset() && (now.length() == read.traits().length() || watch.asksOfSuccessors()) && source.isAnotherFile(name, read.traits(), now, moved)
+        && read.startsFile(folder, name));
+  }
+
+  /** Whether another file has its name, with all of its bytes and more. */
+  boolean mayHaveGrownByReplacementIn(FolderListing listing) throws IOException {
+    Entry now = listing.inputs.get(name);
+    FileTraits was = read.traits();
+    try {
+      return now != null
+          && watch.asksOfSuccessors()
+          && !watch.isPutBack(name)
+          && gaveRecords()
+          && now.length() > Math.max(read.offset(), was.length())
+          && source.isAnotherFile(name, was, now, listing.hasMovedSince(was))
+          && !was.end().isMissingFrom(folder, name)
+          && read.startsFile(folder, name);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  boolean isShorterIn(FolderListing listing) {
+    Entry now = listing.inputs.get(name);
+    return now != null && now.length() < read.traits().length();
   }
 
   /** Whether it still has all that was read, but may have been given those bytes a second time. */
@@ -206,11 +234,21 @@ final class FollowedFile extends FileReader {
   /** Whether bytes that were just read, up to that length, may be those of a later file. */
   private boolean mayBeSuccessors(long length) throws IOException {
     FileTraits was = read.traits();
-    return watch.repeatsAreNew()
-        && was.id().isKnown()
-        && (source.remote
-            ? length > was.length()
+    return (watch.repeatsAreNew() || watch.asksOfSuccessors()) && was.id().isKnown() && (source.remote ? length > was.length()
             : source.isAnotherFile(name, was, source.lister.entryNow(name), false));
+  }
+
+  /** Whether the object has been replaced, since what was just fetched may then be the next one's. */
+  private boolean mayBeOfAnotherVersion() throws IOException {
+    if (!source.remote || !id().isKnown() || ahead.fetches == fetchesChecked || !watch.listsVersions()) {
+      return false;
+    }
+    // A server may spell a version otherwise in a listing, which has the last word.
+    if (source.version(name) != id().number() && !id().equals(watch.versionNow(name))) {
+      return true;
+    }
+    fetchesChecked = ahead.fetches;
+    return false;
   }
 
   boolean gaveRecords() {
@@ -235,6 +273,12 @@ final class FollowedFile extends FileReader {
     long now = System.nanoTime();
     if (gone || watch.waitsFor(name)) {
       return absent();
+    }
+    if (watch.arrivals.awaitsRecords(name) && now - grewAt <= QUIET_NANOS) {
+      watch.judgeIfWritten(this);
+      if (gone) {
+        return absent();
+      }
     }
     Status held = watch.arrivals.statusOf(name);
     if (held != null) {
@@ -335,7 +379,8 @@ final class FollowedFile extends FileReader {
   @Override
   int take(byte[] buffer, int got, boolean toTheEnd, int maxLines, Source.Receiver into)
       throws IOException {
-    if (mayBeSuccessors(read.offset() + got)) {
+    if (mayBeSuccessors(read.offset() + got) || mayBeOfAnotherVersion()) {
+      ahead.forget();
       throw new NoSuchFileException(name); // A listing must first say whose they are.
     }
     ReadSoFar from = read;
@@ -527,7 +572,7 @@ final class FollowedFile extends FileReader {
     try {
       checkAll(PATROL_PAUSE_NANOS);
     } catch (Changed e) {
-      if (!mayBeSuccessors(Long.MAX_VALUE)) {
+      if (!watch.repeatsAreNew() || !mayBeSuccessors(Long.MAX_VALUE)) {
         throw e;
       }
     }

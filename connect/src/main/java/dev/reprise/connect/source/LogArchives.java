@@ -1,256 +1,514 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.connect.ledger.Ledger.Trace;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.Ledger.Verdict;
 import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops an input of rotated logs if an archive has, or may have, lines that no task has read.
- * Compression makes another file, so no id leads to those.
+ * Accounts for the files of a followed directory that are not input, since any may hold lines that
+ * no task has read. A file is accounted for if it is older than the input, has a log's id, or has
+ * just what was read of a log that has gone. Each log excuses one file.
  *
- * <p>{@link VanishedLogs} finds the archives of the logs that a task has seen. One that came and
- * went unseen has only its name to show, so a name is a reason to stop, but never one to go on.
- *
- * <p>Each name is accounted for up to a time of writing. A file that is named like its archive and
- * was written later must be a log that is followed by its id, or have just the bytes that were read
- * of one, or be a copy of one that is still there. A name that was never seen is accounted for up
- * to the input's beginning. {@link StrayFiles} judges the files whose names lead to no log.
+ * <p>A file that continues one of the task's logs stops the input. So does, among rotated logs, any
+ * other that is named after one. The rest may be other programs', and {@code status} names them.
+ * Unless the input's files are logs, it names only those that look like archives.
  */
 final class LogArchives {
-  /** A count or a date, at the end of a name or before its extension. */
-  private static final Pattern NUMBERS = Pattern.compile("[-._][0-9][-._0-9T]*(\\.[a-zA-Z]+)?$");
+  /** What any task has read is in the last commit after so many barriers. */
+  private static final int BARRIERS_TO_COMMIT = 3;
 
-  final StrayFiles strays;
+  private record Log(String name, ReadSoFar read) {
+    static final Comparator<Log> FURTHEST_LAST = Comparator.<Log>comparingLong(it -> it.read.offset()).thenComparingLong(Log::writtenAt);
+
+ static Log of(FileRead file) {
+      return new Log(RotatedName.logOf(file.name()), ReadSoFar.of(file));
+    }
+
+    long writtenAt() {
+      return read.traits().modifiedMillis();
+    }
+
+    FileId id() {
+      return read.traits().id();
+    }
+
+    /** A log that is truncated in place leaves its id to the next. */
+    String key() {
+      return id().key() + " " + read.version();
+    }
+  }
+
+  /** A file that is not input, for as long as it stays as it was listed. */
+  private static final class Other {
+    final String name;
+    final Entry entry;
+    final long listedAt;
+    @Nullable Verdict verdict;
+    @Nullable ArchiveScan whole;
+    long judgedAt = -1;
+    boolean named;
+
+    Other(String name, Entry entry, long barriers) {
+      this.name = name;
+      this.entry = entry;
+      this.listedAt = barriers;
+    }
+
+    boolean isOpen() {
+      return verdict == null || verdict == Verdict.NAMED || verdict == Verdict.GROWN;
+    }
+  }
+
   private final FolderSource source;
+  private final FolderSource.Following means;
   private final Ledger ledger;
-  private final RecentlyDeleted deleted;
+  private final ArchiveAccounts accounts;
   private final Predicate<String> owns;
-  private final VanishedLogs vanished;
-  private final DepartedLogs departed;
-  private final LastCommit lastCommit;
-  private final Map<String, Entry> judged = new HashMap<>();
+  private final Arrivals arrivals;
+  private final boolean onlyLogs;
+  private final Map<String, Other> others = new TreeMap<>();
 
-  /** The time for a log of which nothing is known, or 0 until the input has first been listed. */
-  private long defaultMillis;
+  /** The logs of all tasks, by the commits that this one has read. The latest are last. */
+  private final SequencedMap<FileId, Log> committed = new LinkedHashMap<>();
+
+  private @Nullable FolderListing commitReadFor;
+  private Set<String> sought = Set.of();
+  private Set<FileId> listed = Set.of();
+  private List<FileId> anotherTasksLogs = List.of();
+  private long barriers;
+
+  /** Up to this barrier, a file may be the archive of another task's log that no commit has. */
+  private long doubtfulUntil = -1;
 
   LogArchives(
       FolderSource source,
       FolderSource.Following means,
-      RecentlyDeleted deleted,
       Predicate<String> owns,
-      List<FileRead> positions,
-      List<FileRead> left)
-      throws IOException {
+      Arrivals arrivals,
+      List<TaskSnapshot> restored) {
     this.source = source;
+    this.means = means;
     this.ledger = means.ledger();
-    this.lastCommit = new LastCommit(source, means.lastCommit());
-    this.deleted = deleted;
+    this.accounts = new ArchiveAccounts(source, ledger);
     this.owns = owns;
-    this.vanished = new VanishedLogs(source, ledger, deleted, lastCommit, positions, left);
-    this.departed =
-        new DepartedLogs(deleted, vanished, Stream.concat(positions.stream(), left.stream()));
-    this.strays = new StrayFiles(source, ledger, owns, departed, lastCommit);
-    long noted = ledger.beginning(source.choices.pattern());
-    this.defaultMillis =
-        noted > 0
-            ? noted
-            : positions.stream().mapToLong(it -> writtenAt(ReadSoFar.of(it))).max().orElse(0);
+    this.arrivals = arrivals;
+    this.onlyLogs = means.answers().feed() == FileAnswers.Feed.LOGS;
+    learn(restored);
+  }
+
+  private void learn(List<TaskSnapshot> commit) {
+    List<Log> logs =
+        commit.stream()
+            .flatMap(it -> Stream.concat(ReadInFolder.deleted(it), ReadInFolder.partitions(it)))
+            .map(Log::of).sorted(Log.FURTHEST_LAST).toList();
+    logs.forEach(it -> committed.putLast(it.id(), it));
+    while (committed.size() > logs.size() + RecentlyDeleted.KEPT_BY_AN_INPUT) {
+      committed.pollFirstEntry();
+    }
+  }
+
+  /** Whether a file of that name must be accounted for, whatever has become of the logs. */
+  boolean watches(String name) {
+    return onlyLogs || ArchiveNames.suggestsArchive(name, source.lister);
+  }
+
+  void barrier() {
+    barriers++;
   }
 
   /**
    * Call it once the logs that have left in this listing are in the ledger.
    *
-   * @param before the task's open files, as they were before this listing
+   * @param departed the task's latest files to have left their names
    */
-  void check(FolderListing listing, Map<String, ReadSoFar> before) throws IOException {
-    Map<String, Long> accounted = new HashMap<>();
-    Map<String, String> unread = new TreeMap<>(vanished.check(listing, before));
+  void check(FolderListing listing, Stream<FileRead> departed) throws IOException {
+    if (ledger.beginning(scope(onlyLogs)) == 0 && !begin(listing)) {
+      return;
+    }
+    list(listing);
+    List<Log> gone = listing.deep ? unarchived(departed.map(Log::of), listing) : List.of();
+    List<Log> justGone = gone.stream().filter(it -> !sought.contains(it.key())).toList();
+    boolean anyWent = listing.deep && anyWent(listing);
+    if (anotherTasksLogs.stream().anyMatch(it -> listing.withId(it).isEmpty())) {
+      doubtfulUntil = barriers + BARRIERS_TO_COMMIT;
+    }
+    anotherTasksLogs = onlyLogs ? listing.inputs.entrySet().stream().filter(it -> !owns.test(it.getKey())).map(it -> it.getValue().id()).toList() : List.of();
+    Map<String, String> unread = new TreeMap<>();
+    if (listing.deep) {
+      new Search(listing, gone, justGone, unread).run();
+      sought = gone.stream().map(Log::key).collect(Collectors.toSet());
+    }
+    for (Other file : others.values()) {
+      boolean young = barriers - file.listedAt <= BARRIERS_TO_COMMIT && barriers > file.judgedAt;
+      if (file.isOpen() && (young || anyWent) && !unread.containsKey(file.name)) {
+        try {
+          file.named = judge(file, listing, unread);
+        } catch (NoSuchFileException _) {
+          continue; // The next listing has it under its new name.
+        }
+      }
+      file.judgedAt = listing.deep ? barriers : file.judgedAt;
+    }
+    if (!unread.isEmpty()) {
+      for (Log log : justGone) {
+        if (ledger.traceOf(log.name) == Trace.DISPLACED) {
+          means.seen().changed(stopAt(log));
+        }
+      }
+      List<String> names = List.copyOf(unread.keySet());
+      throw source.missing(
+          names,
+          unread.get(names.getFirst())
+              + names.stream().skip(1).map(it -> "; " + it + " " + unread.get(it)).collect(Collectors.joining()),
+          "put the unread lines in a new file that is input, and move %s out of the folder"
+              .formatted(names.size() == 1 ? "this one" : "these"));
+    }
+  }
+
+  private String scope(boolean allFiles) {
+    return (allFiles ? "all//" : "archives//") + source.choices.pattern();
+  }
+
+  /**
+   * Passes over the files that were there before the input. If that ran before it kept these
+   * accounts, those are the files that were written before its last line was.
+   */
+  private boolean begin(FolderListing listing) throws IOException {
+    if (!listing.deep) {
+      return false;
+    }
+    long newest =
+        committed.values().stream()
+            .mapToLong(Log::writtenAt)
+            .reduce(ledger.beginning(source.choices.pattern()), Math::max);
+    boolean keptSome = ledger.beginning(scope(!onlyLogs)) > 0;
+    for (var file : listing.notInput().toList()) {
+      String name = file.getKey();
+      String log = ArchiveNames.logOf(name, source.lister, listing);
+      long until = Math.max(newest, log == null ? 0 : ledger.archivedUntil(log));
+      if (watches(name)
+          && (keptSome
+              ? !ArchiveNames.suggestsArchive(name, source.lister)
+              : newest == 0 || file.getValue().modifiedMillis() <= until)
+          && ledger.readingOf(file.getValue().id().key()) == null) {
+        accounts.passOver(name, file.getValue());
+      }
+    }
+    ledger.noteBeginning(scope(onlyLogs));
+    return true;
+  }
+
+  private void list(FolderListing listing) throws IOException {
+    others
+        .values()
+        .removeIf(it ->
+            (listing.deep || !FolderLister.isInHiddenFolder(it.name))
+                && !it.entry.equals(listing.entry(it.name)));
     for (var each : listing.notInput().toList()) {
       String name = each.getKey();
       Entry entry = each.getValue();
-      String log = entry.equals(judged.get(name)) ? null : logOf(name, listing);
-      if (log == null || !owns.test(log)) {
-        continue;
+      if (!others.containsKey(name)
+          && (entry.length() > 0 || ArchiveNames.isCompressed(name))
+          && !means.answers().others().test(name)
+          && listing.withInodeOf(entry.id()).stream().noneMatch(listing.inputs::containsKey)) {
+        if (source.lost.contains(name)) {
+          accounts.passOver(name, entry);
+        }
+        var file = new Other(name, entry, barriers);
+        file.verdict = accounts.verdictOn(name, entry);
+        others.put(name, file);
       }
-      long known = accountedUntil(log, before.get(log));
-      boolean unseen = known == 0 && !listing.inputs.containsKey(log);
-      long until =
-          known > 0 ? known : unseen && isUndelivered(name) ? Long.MAX_VALUE : defaultMillis;
-      if (entry.modifiedMillis() <= until) {
-        continue;
+    }
+  }
+
+  private boolean anyWent(FolderListing listing) {
+    Set<FileId> before = listed;
+    listed =
+        others.values().stream().noneMatch(it -> it.isOpen() && watches(it.name))
+            ? Set.of()
+            : Stream.concat(listing.inputs.entrySet().stream(), listing.notInput())
+                .map(it -> it.getValue().id())
+                .collect(Collectors.toSet());
+    return !listed.containsAll(before);
+  }
+
+  /** Those that have gone, and have yet to excuse a file. */
+  private List<Log> unarchived(Stream<Log> logs, FolderListing listing) throws IOException {
+    List<Log> gone = new ArrayList<>();
+    Set<String> taken = new HashSet<>();
+    // A log that was read on after its rotation is there twice.
+    for (Log log : logs.sorted(Log.FURTHEST_LAST.reversed()).toList()) {
+      if (log.id().isKnown()
+          
+          && hasGone(log, listing)
+          && !listing.hides(log.name)
+          && source.lister.isInput(log.name)
+          && !ledger.isUsedUp(log.key())
+          && taken.add(log.key())) {
+        gone.add(log);
       }
-      if (until > 0
-          && !isKnown(entry, log, listing)
-          && !source.lost.contains(name)
-          && !(unseen && departed.gaveItsTimeTo(entry, listing))) {
-        // With a date in its name, the archive of any log may look like that of an unseen one.
-        ArchiveScan scan = scanOf(name, unseen ? departed.readings(listing) : readingsOf(log));
-        if (scan == null) {
-          continue;
-        } else if (!scan.wasRead()
-            && !isCopy(scan, log, listing)
-            && !(unseen && (isCopyOfAny(scan, listing) || lastCommit.has(name, listing)))) {
-          unread.put(name, scan.describe(log));
-        } else if (scan.isUnreadable()) {
-          continue; // It is judged again as more of it is written.
+    }
+    return gone;
+  }
+
+  private boolean hasGone(Log log, FolderListing listing) throws IOException {
+    List<String> names = listing.withId(log.id());
+    return names.isEmpty() || (names.contains(log.name) && !log.read.isLastIn(source.folder, log.name));
+  }
+
+  /** Looks for the archives of the task's own logs. */
+  private final class Search {
+    private final FolderListing listing;
+ private final List<Log> gone;
+    private final List<Log> justGone;
+    private final Map<String, String> unread;
+    private final Map<Log, Other> archives = new LinkedHashMap<>();
+    private final Map<Other, ArchiveScan> scans = new LinkedHashMap<>();
+
+    Search(FolderListing listing, List<Log> gone, List<Log> justGone, Map<String, String> unread) {
+ this.listing = listing;
+      this.gone = gone;
+      this.justGone = justGone;
+      this.unread = unread;
+    }
+
+    /** A file that was last written before a log is left for {@link #judge}. */
+    private List<Log> logsFor(Other file) {
+      return (file.judgedAt < 0 && watches(file.name) ? gone : justGone)
+          .stream().filter(it -> it.writtenAt() <= file.entry.modifiedMillis()).toList();
+    }
+
+    void run() throws IOException {
+      List<Other> files =
+          others.values().stream()
+              .filter(it -> it.isOpen() && !logsFor(it).isEmpty())
+              .sorted(Comparator.comparingLong(it -> it.entry.modifiedMillis()))
+              .toList();
+      // A copy that is left beside an archive is the one to be named.
+      for (boolean compressed : List.of(true, false)) {
+        for (Other file : files) {
+          if (ArchiveNames.isCompressed(file.name) == compressed) {
+            match(file);
+          }
         }
       }
-      accounted.merge(log, entry.modifiedMillis(), Math::max);
-    }
-    if (!unread.isEmpty()) {
-      throw source.missing(
-          List.copyOf(unread.keySet()),
-          unread.values().iterator().next()
-              + (unread.size() == 1 ? "" : ", as may the others that are named here"),
-          "put those in a new file that is input, and move this one out of the folder");
-    }
-
-    accounted.forEach(ledger::noteArchivedUntil);
-    judged.keySet().removeIf(it -> listing.deep || !FolderLister.isInHiddenFolder(it));
-    listing.notInput().forEach(it -> judged.put(it.getKey(), it.getValue()));
-    long since = defaultMillis;
-    if (ledger.beginning(source.choices.pattern()) == 0) {
-      since = noteBeginning(listing);
-    }
-    if (listing.deep) {
-      strays.look(listing, since, it -> !isUndelivered(it) && logOf(it, listing) != null);
-    }
-  }
-
-  /** Returns when the newest file was written. One that is dated ahead must not hide later ones. */
-  private long noteBeginning(FolderListing listing) {
-    long newest =
-        Stream.of(listing.inputs, listing.passedOver, listing.hidden)
-            .map(Map::values)
-            .flatMap(Collection::stream)
-            .mapToLong(Entry::modifiedMillis)
-            .reduce(1, Math::max);
-    defaultMillis = Math.min(newest, System.currentTimeMillis());
-    ledger.noteBeginning(source.choices.pattern(), defaultMillis);
-    return newest;
-  }
-
-  /** In a hidden folder, a plain file with an input's name may be one that is yet to come. */
-  private boolean isUndelivered(String name) {
-    return !ArchiveScan.COMPRESSED.matcher(name).find()
-        && source.lister.isInput(FolderLister.outOfHiddenFolders(name));
-  }
-
-  private static long writtenAt(@Nullable ReadSoFar read) {
-    return read == null ? 0 : read.traits().modifiedMillis();
-  }
-
-  private @Nullable ReadSoFar lastOf(String log) throws IOException {
-    FileGeneration last = ledger.use(log).last();
-    return last == null ? null : ReadSoFar.of(last);
-  }
-
-  /** 0 if nothing is known of it. */
-  private long accountedUntil(String log, @Nullable ReadSoFar open) throws IOException {
-    // A log that was open may have just become the last, with the time that it has now.
-    long seen = writtenAt(open != null ? open : lastOf(log));
-    return Math.max(seen, ledger.archivedUntil(log));
-  }
-
-  /** The input's name from which this one is made by the least addition, if there is one. */
-  private @Nullable String logOf(String archive, FolderListing listing) {
-    int start = archive.lastIndexOf('/') + 1;
-    String folder = archive.substring(0, start);
-    String plain = ArchiveScan.COMPRESSED.matcher(archive.substring(start)).replaceFirst("");
-    boolean compressed = !archive.endsWith(plain);
-    // In a hidden folder, a plain file with an input's name is one that is yet to be delivered.
-    List<String> names =
-        new ArrayList<>(
-            compressed || !FolderLister.isInHiddenFolder(archive) ? List.of(plain) : List.of());
-    Matcher numbers = NUMBERS.matcher(plain);
-    for (int at = plain.length() - 1; at > 0; at--) {
-      // A plain app-2.log may well be another writer's, which the input leaves out.
-      if (numbers.region(at, plain.length()).matches()
-          && (compressed || numbers.group(1) == null)) {
-        names.add(plain.substring(0, at) + Objects.toString(numbers.group(1), ""));
+      for (var each : scans.entrySet()) {
+        compare(each.getKey(), each.getValue());
+      }
+      for (Log log : justGone) {
+        if (means.seen().sawChanged(stopAt(log))) {
+          noteFound(log, Trace.FOUND);
+        }
+      }
+      for (var each : archives.entrySet()) {
+        // A plain copy may be a backup, of a log whose successor is the same one, grown.
+        noteFound(each.getKey(), ArchiveNames.isCompressed(each.getValue().name) ? Trace.FOUND : Trace.DELETED);
       }
     }
-    for (String name : names) {
-      List<String> places = new ArrayList<>(List.of(folder + name));
-      for (String above = folder; !above.isEmpty(); ) {
-        above = above.replaceFirst("[^/]+/$", "");
-        places.add(above + name);
-      }
-      Optional<String> log =
-          places.stream()
-              .filter(listing.inputs::containsKey)
-              .findFirst()
-              .or(() -> places.stream().filter(source.lister::isInput).findFirst());
-      if (log.isPresent()) {
-        return log.get();
+
+    private void match(Other file) throws IOException {
+      List<Log> logs = logsFor(file);
+      try {
+        Log log = archivedIn(file, logs.stream().filter(it -> !archives.containsKey(it)).toList());
+        if (log != null) {
+          archives.put(log, file);
+          settle(file, Verdict.ARCHIVE);
+        } else {
+          scans.put(file, scan(file, logs));
+        }
+      } catch (NoSuchFileException _) {
+        // The next listing has it under its new name.
       }
     }
-    return null;
+
+    private void compare(Other file, ArchiveScan scan) throws IOException {
+      for (Log log : logsFor(file)) {
+        Other archive = archives.get(log);
+        boolean continues = scan.continues(log.read);
+        boolean mayHide =
+            file.verdict == null
+                && justGone.contains(log)
+                && (scan.isUnreadable() || (scan.isBinary() && source.isText()))
+                && (archive == null || !ArchiveNames.isCompressed(archive.name));
+        if ((!continues && !mayHide) || (scan.isUnreadable() && scan.isBeingCompressed())) {
+          continue;
+        }
+        if (watches(file.name) && (continues || (onlyLogs && scan.isCompressed())) && !isAnotherTasks(file, listing)) {
+          unread.put(
+              file.name,
+              scan.describe(log.name)
+                  + (archive == null ? "" : ", unless %s is that log".formatted(archive.name)));
+          return;
+        } else if (file.isOpen()) {
+          settle(file, Verdict.NAMED);
+ file.named = true;
+        }
+      }
+    }
+
+    
+
+    private void noteFound(Log log, Trace trace) throws IOException {
+      var _ = ledger.useUp(log.key());
+      FileGeneration last = ledger.use(log.name).last();
+      if (last != null && ReadSoFar.of(last).traits().id().equals(log.id()) && ledger.traceOf(log.name) != Trace.FOUND) {
+        arrivals.traced(log.name, trace);
+      }
+    }
   }
 
-  /** Whether it is empty, or its id accounts for it. */
-  private boolean isKnown(Entry entry, String log, FolderListing listing) throws IOException {
-    String lastName = ledger.nameOf(entry.id().key());
-    return entry.length() == 0
-        || ledger.readingOf(entry.id().key()) != null
-        || (lastName != null && !lastName.equals(log))
-        || listing.withId(entry.id()).stream().anyMatch(listing.inputs::containsKey);
+  /** Under this name a stop is noted, so that whoever moves the archive away is not asked too. */
+  private static String stopAt(Log log) {
+    return RotatedName.of(log.name, log.read.version(), log.id().number());
   }
 
-  /** Null if it has gone since it was listed. */
-  private @Nullable ArchiveScan scanOf(String name, List<ReadSoFar> readings) {
-    try {
-      return new ArchiveScan(source, name, readings, true);
-    } catch (NoSuchFileException _) {
+  private ArchiveScan scan(Other file, List<Log> logs) throws IOException {
+    return scan(file, logs, false);
+  }
+
+  private ArchiveScan scan(Other file, List<Log> logs, boolean whole) throws IOException {
+    var scan = new ArchiveScan(source, file.name, logs.stream().map(Log::read).toList(), whole);
+    if (source.lister.entryNow(file.name).id().number() != file.entry.id().number()) {
+      throw new NoSuchFileException(file.name);
+    }
+    return scan;
+  }
+
+  /** The log of which the file has just what was read, or null. */
+  private @Nullable Log archivedIn(Other file, List<Log> logs) throws IOException {
+    // Compressors keep a log's time of writing, which then shows that it got no more.
+    List<Log> untouched =
+        logs.stream().filter(it -> it.writtenAt() == file.entry.modifiedMillis()).toList();
+    for (Log log : untouched) {
+      if (ArchiveScan.recordsLength(source, file.name, file.entry.length(), log.read.offset())) {
+        return log;
+      }
+    }
+    if (logs.isEmpty()) {
       return null;
     }
+    ArchiveScan scan = scan(file, logs);
+    Stream<Log> opaque =
+        untouched.stream().filter(it -> scan.isUnreadable() && !scan.continues(it.read));
+    return Stream.concat(Stream.concat(untouched.stream(), logs.stream()).filter(it -> scan.is(it.read)), opaque)
+        .findFirst()
+        .orElse(null);
   }
 
-  private List<ReadSoFar> readingsOf(String log) throws IOException {
-    return Stream.concat(
-            Stream.ofNullable(lastOf(log)),
-            deleted
-                .files()
-                .filter(it -> RotatedName.logOf(it.name()).equals(log))
-                .map(ReadSoFar::of))
-        .toList();
+  private void settle(Other file, Verdict verdict) {
+    file.verdict = verdict;
+    file.named = false;
+    accounts.note(file.entry, verdict);
   }
 
-  private static boolean isCopyOfAny(ArchiveScan scan, FolderListing listing) throws IOException {
-    for (String log : listing.inputs.keySet()) {
-      if (scan.isCopyOf(log)) {
+  /** Returns whether to name a file that none of the task's logs accounts for. */
+  private boolean judge(Other file, FolderListing listing, Map<String, String> unread)
+      throws IOException {
+    String log = ArchiveNames.logOf(file.name, source.lister, listing);
+    file.verdict = accounts.verdictOn(file.name, file.entry);
+    boolean speaks = watches(file.name) && owns.test(log == null ? "" : log);
+    if (file.verdict != Verdict.NAMED && (file.verdict != null || !speaks || file.entry.length() == 0)) {
+      return false;
+    }
+    if (accounts.succeeds(file.entry.length(), file.entry, listing)) {
+      settle(file, Verdict.PASSED_OVER);
+      return false;
+    }
+    ArchiveScan start = scan(file, List.of());
+    if (start.isBeingCompressed() || isAnotherTasks(file, listing)) {
+      return false;
+    }
+    file.whole = file.whole != null ? file.whole : start.isCompressed() ? scan(file, List.of(), true) : start;
+    if (file.whole.isCompressed()
+        && (file.whole.isEmpty() || accounts.succeeds(file.whole, file.entry, listing))) {
+      settle(file, Verdict.PASSED_OVER);
+      return false;
+    }
+    if (file.verdict == null
+        && onlyLogs
+        && listing.deep
+        && log != null) {
+      if (isSurelyOf(log, file, listing) && (start.length() == 0 || !isCopy(start, log, listing))) {
+        unread.put(file.name, file.whole.describe(log));
+        return false;
+      }
+      settle(file, Verdict.NAMED);
+    }
+    // A log of text leaves no file that is neither text nor compressed, unless it was spoilt.
+    return file.verdict != null || start.isCompressed() || !start.isBinary() || !source.isText();
+  }
+
+  /** Whether a file that is named after a log can be neither another log's, nor yet to be delivered. */
+  private boolean isSurelyOf(String log, Other file, FolderListing listing) throws IOException {
+    String ownName = file.name.substring(file.name.lastIndexOf('/') + 1);
+    return listing.inputs.containsKey(log)
+        || ledger.use(log).departures() > 0
+        || (barriers > doubtfulUntil && (ArchiveNames.isCompressed(ownName) || !source.lister.isInput(ownName)));
+  }
+
+  /** Whether a commit accounts for it, by a log that another task has read. */
+  private boolean isAnotherTasks(Other file, FolderListing listing) throws IOException {
+    if (!committed.containsKey(file.entry.id()) && !listing.equals(commitReadFor)) {
+      commitReadFor = listing;
+      learn(means.lastCommit().get());
+    }
+    Log same = committed.get(file.entry.id());
+    if (same != null && !owns.test(same.name)) {
+      settle(file, Verdict.LOG);
+      return true;
+    }
+    Stream<Log> logs = committed.values().stream().filter(it -> !owns.test(it.name));
+    Log log = listing.deep ? archivedIn(file, unarchived(logs, listing)) : null;
+    if (log != null && ledger.useUp(log.key())) {
+      settle(file, Verdict.ARCHIVE);
+    }
+    return log != null;
+  }
+
+  /** Whether it may be a copy, perhaps an unfinished one, of the log or of a rotated one. */
+  private boolean isCopy(ArchiveScan scan, String log, FolderListing listing) throws IOException {
+    for (Other file : others.values()) {
+      if (!file.isOpen()
+          && log.equals(ArchiveNames.logOf(file.name, source.lister, listing))
+          && scan.startsFile(file.name)) {
         return true;
       }
     }
-    return false;
+    return scan.startsFile(log);
   }
 
-  /** Whether it is made from the log, or from a rotated one that is still there. */
-  private boolean isCopy(ArchiveScan scan, String log, FolderListing listing) throws IOException {
-    for (ReadSoFar read : readingsOf(log)) {
-      for (String rotated : listing.withId(read.traits().id())) {
-        if (scan.isCopyOf(rotated)) {
-          return true;
-        }
-      }
-    }
-    return scan.isCopyOf(log) || scan.isBeingCompressed();
+  /** A sentence for {@code status}. */
+  Optional<String> notice() {
+    List<String> named = others.values().stream().filter(it -> it.named).map(it -> it.name).toList();
+    return named.stream()
+        .findFirst()
+        .map(first ->
+            "%s in %s is not input, and may be a log that no task has read%s: if so, put its lines in a new file that is input, and move this one out of the folder. To pass over it, add %s, or others=PATTERN for all files of its kind"
+                .formatted(
+                    first,
+                    source.folder.url(),
+                    named.size() == 1 ? "" : ", as may %d more".formatted(named.size() - 1),
+                    FolderSource.lostOption(first)));
   }
 }

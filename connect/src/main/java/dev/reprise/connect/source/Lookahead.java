@@ -14,16 +14,25 @@ final class Lookahead {
   private long pieceOffset;
   private boolean plenty;
 
+ /** How often it has gone to the folder. */
+ long fetches;
+
   Lookahead(Store folder, String name) {
     this.folder = folder;
     this.name = name;
   }
 
-  /** As {@link Store#read(String, long, ByteBuffer)}, asking for up to {@code pieceBytes}. */
+  /** Drops what it has read ahead. */
+ void forget() {
+ piece = NONE;
+ }
+
+ /** As {@link Store#read(String, long, ByteBuffer)}, asking for up to {@code pieceBytes}. */
   int read(long offset, ByteBuffer into, int pieceBytes) throws IOException {
     int wanted = into.remaining();
     if (offset < pieceOffset || offset + wanted > pieceOffset + piece.limit()) {
-      if (!plenty || pieceBytes <= wanted) {
+      fetches++;
+ if (!plenty || pieceBytes <= wanted) {
         piece = NONE;
         int got = folder.read(name, offset, into);
         plenty = got == wanted;

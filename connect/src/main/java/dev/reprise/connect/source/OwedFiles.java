@@ -17,15 +17,20 @@ final class OwedFiles {
   private final FolderSource source;
   private final FolderListing listing;
   private final Map<String, FollowedFile> open;
+
+  /** Whether the file that has a name now is to be judged against a committed one. */
+  private final Predicate<String> hasDeparted;
+
   private final Set<String> missing = new LinkedHashSet<>();
 
-  OwedFiles(FolderSource source, FolderListing listing, Map<String, FollowedFile> open) {
+  OwedFiles(FolderSource source, FolderListing listing, Map<String, FollowedFile> open, Predicate<String> hasDeparted) {
+ this.hasDeparted = hasDeparted;
     this.source = source;
     this.listing = listing;
     this.open = open;
   }
 
-  void check(SeenFiles seen, Predicate<String> owns, FileAnswers answers) throws IOException {
+  void check(SeenFiles seen, Predicate<String> owns, FileAnswers answers, boolean copiesAreNew) throws IOException {
     List<String> doubtful = new ArrayList<>();
     List<String> succeeded = new ArrayList<>();
     for (var each : seen.claim(owns).entrySet()) {
@@ -40,10 +45,13 @@ final class OwedFiles {
         }
         for (ReadSoFar reached : each.getValue()) {
           if (reached.offset() > 0 || !reached.all()) { // An empty file owes nothing.
-            check(name, reached, seen.wasBegun(name), source.remote && answers.isDeclared());
+            check(name, reached, seen.wasBegun(name), copiesAreNew);
           }
         }
-        if (answers.alwaysNew() && hasSuccessor(name, seen.owedAfterRollback(name))) {
+        FileTraits undone = seen.owedAfterRollback(name);
+        if (answers.replaced() != FileAnswers.Replaced.GROWN
+            && (answers.alwaysNew() || mayBeLongerBatch(name, undone))
+            && hasSuccessor(name, undone)) {
           succeeded.add(name);
         }
         ReadSoFar owed = seen.owedAfterStepBack(name);
@@ -62,7 +70,7 @@ final class OwedFiles {
               .formatted(missing.size() == 1 ? "" : ", like the others that are named here"));
     }
     if (!succeeded.isEmpty()) {
-      throw source.missing(succeeded, FileFate.SUCCEEDED_TOO_SOON);
+      throw source.missing(succeeded, FileFate.succeededTooSoon(answers));
     }
     if (!doubtful.isEmpty()) {
       throw new IOException(
@@ -101,6 +109,12 @@ final class OwedFiles {
     return ((equal || repeatsAreNew) && hasSuccessor(name, owed.traits()))
         || (equal
             && source.isTouched(name, owed.traits(), now, listing.hasMovedSince(owed.traits())));
+  }
+
+  /** If some of the earlier file was committed, the one that has its name asks instead. */
+  private boolean mayBeLongerBatch(String name, FileTraits owed) throws IOException {
+    Entry now = listing.inputs.get(name);
+    return now != null && !hasDeparted.test(name) && owed.mayBeSucceededBy(now, source, name);
   }
 
   private boolean hasSuccessor(String name, FileTraits owed) throws IOException {
@@ -155,7 +169,7 @@ final class OwedFiles {
           && !source.lister.hasAllOf(name, other)) {
         throw FileFate.renamedAway(source, name, other);
       }
-      if (other == null && !begun && reached.traits().end().isMissingFrom(source.folder, name)) {
+      if (other == null && !begun && (reached.traits().end().isMissingFrom(source.folder, name) || (source.remote && entry.length() < reached.traits().length()))) {
         throw FileFate.replaced(source, name);
       }
       FollowedFile file = open.get(name);

@@ -34,12 +34,9 @@ final class RotatedLogs {
   private final SeenFiles seen;
   private final RecentlyDeleted deleted;
   private final boolean declared;
-  private final boolean onlyLogs;
+  
   private final Consumer<String> gone;
   private final Map<FileId, RotatedFile> open = new HashMap<>();
-
-  /** The names that the logs had which were adopted at this listing, by those that they have. */
-  private final Map<String, String> adopted = new TreeMap<>();
 
   /** Those that have no partition yet. */
   private final List<RotatedFile> begun = new ArrayList<>();
@@ -59,7 +56,7 @@ final class RotatedLogs {
     this.seen = means.seen();
     this.deleted = deleted;
     this.declared = declared && !source.remote;
-    this.onlyLogs = means.answers().feed() == FileAnswers.Feed.LOGS;
+    
     this.gone = gone;
   }
 
@@ -106,12 +103,13 @@ final class RotatedLogs {
   /** Takes over a log that has just been found rotated. The ledger's place in it prevails. */
   void adopt(FileRead log, String path, FolderListing listing) throws IOException {
     FileId id = ReadSoFar.of(log).traits().id();
-    if (onlyLogs) {
-      adopted.put(path, log.name());
+    
+    if (ledger.traceOf(log.name()) == Ledger.Trace.DELETED) {
+      ledger.noteTrace(log.name(), Ledger.Trace.FOUND);
     }
     FileRead known = ledger.readingOf(id.key());
-    if (known == null) {
-      known = log;
+    // A log that was truncated in place has left its id to the next.
+    if (known == null || ReadSoFar.of(known).version() < ReadSoFar.of(log).version()) { known = log;
       ledger.noteReading(id.key(), log);
     }
     if (!open.containsKey(id) && !readOn(known, path, listing)) {
@@ -143,54 +141,6 @@ final class RotatedLogs {
         }
       }
     }
-  }
-
-  /** Call it once the logs that a listing shows to be rotated have all been adopted. */
-  void checkNoneWasMissed(FolderListing listing) throws IOException {
-    for (var each : adopted.entrySet()) {
-      checkNoneWasMissed(each.getValue(), each.getKey(), listing);
-    }
-    adopted.clear();
-  }
-
-  /**
-   * Throws if a later log may have come and been rotated before any task saw it. All that shows of
-   * one is a younger file whose name differs only in its numbers, so the operator must decide.
-   *
-   * @param path where the last log that was seen under that name is now
-   */
-  private void checkNoneWasMissed(String log, String path, FolderListing listing)
-      throws IOException {
-    var younger = source.lister.youngerBeside(path, namedLike(log, path));
-    for (var file : younger.entrySet()) {
-      FileId id = file.getValue().id();
-      if (file.getValue().length() > 0
-          && !source.lister.isInput(file.getKey())
-          && listing.withId(id).stream().noneMatch(listing.inputs::containsKey)
-          && ledger.readingOf(id.key()) == null
-          && ledger.nameOf(id.key()) == null) {
-        source.goOnWithout(
-            file.getKey(),
-            "may have been %s, and been rotated before any task saw it".formatted(log),
-            "give it a new name that is input");
-      }
-    }
-  }
-
-  /** Tests for the file names that differ only in their numbers from one that a log was given. */
-  static Predicate<String> namedLike(String log, String path) {
-    String is = fileName(path);
-    int same = Arrays.mismatch(fileName(log).toCharArray(), is.toCharArray());
-    String stem = same < 0 ? is : is.substring(0, same);
-    return it -> it.startsWith(stem) && withoutNumbers(it).equals(withoutNumbers(is));
-  }
-
-  private static String fileName(String path) {
-    return path.substring(path.lastIndexOf('/') + 1);
-  }
-
-  private static String withoutNumbers(String name) {
-    return name.replaceAll("[0-9]+", "0");
   }
 
   /** Whether it reads the rest of a log that has grown, as the ledger has that. */

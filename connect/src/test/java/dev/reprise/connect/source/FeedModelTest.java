@@ -93,13 +93,13 @@ class FeedModelTest {
   void objectsThatAreRenamedOrEqual(int seed) throws IOException {
     var feed = new Bucket(Math.floorMod(seed, 4) > 1, Math.floorMod(seed, 4) == 1);
     feed.bucket.encrypts = Math.floorMod(seed, 8) > 3;
-    check(seed, feed.declared ? "&repeats=new" : "", feed);
+    check(seed, feed.declared ? "&repeats=new&copies=new" : "", feed);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void declaredObjectsThatAreRenamedAtOnce(int seed) throws IOException {
-    check(seed, "&repeats=new", new Bucket(true, true));
+    check(seed, "&repeats=new&copies=new", new Bucket(true, true));
   }
 
   @ParameterizedTest
@@ -125,7 +125,7 @@ class FeedModelTest {
   @MethodSource("seeds")
   void logsThatComeAndGoUnseen(int seed) throws IOException {
     makeHiddenFolder();
-    check(seed, "&files=*.log&repeats=rotated", new DailyLogs());
+    check(seed, "&files=*.log&repeats=rotated&others=errors*", new DailyLogs());
   }
 
   /**
@@ -164,6 +164,7 @@ class FeedModelTest {
     private final Map<Path, List<String>> early = new HashMap<>();
 
     private final Set<Path> damaged = new HashSet<>();
+ private final Set<Path> emptyAndDamaged = new HashSet<>();
 
     Logs(String archive, boolean packs) {
       this.archive = archive;
@@ -221,6 +222,9 @@ class FeedModelTest {
       if (kept < bytes.size()) {
         damaged.add(packed);
       }
+      if (kept < bytes.size() && wasEmpty) {
+        emptyAndDamaged.add(packed);
+      }
       Files.write(packed, Arrays.copyOf(bytes.toByteArray(), kept));
       Files.setLastModifiedTime(packed, Files.getLastModifiedTime(oldest));
       files.removeLast();
@@ -242,6 +246,15 @@ class FeedModelTest {
       if (late != null) {
         answered.add(early::clear);
         write(Files.createFile(in.resolve("rest-" + unique++ + ".log")), late);
+      }
+    }
+
+    /** Nothing is kept of an empty log that no commit had, so nothing accounts for its archive. */
+    @Override
+    public void heed(String notice) throws IOException {
+      Path packed = in.resolve(notice.split(" ", 2)[0]);
+      if (emptyAndDamaged.contains(packed)) {
+        FileClock.deleteIfExists(packed);
       }
     }
 

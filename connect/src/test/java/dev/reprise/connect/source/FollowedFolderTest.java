@@ -107,6 +107,7 @@ class FollowedFolderTest {
 
   @Test
   void filesWithEqualBytesAreNotTakenForOneAnother() throws IOException {
+    run.url += "&copies=new";
     run.encoding = new Encoding.Csv(',', "n");
     Files.write(in.resolve("1"), List.of("n"));
     Files.write(in.resolve("2"), List.of("n", "7"));
@@ -200,8 +201,8 @@ class FollowedFolderTest {
     assertThat(run.problem()).contains("a in " + in, "may be the start of");
     Files.write(file, lines(104, 7), APPEND);
     Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(9)));
-    assertThat(run.readAll().commit().committed).isEqualTo(lines(100, 11));
-    assertThat(run.problem()).contains("a in " + in, "read on from where it was left");
+    assertThat(run.readAll().commit().problem()).contains("a in " + in, "starts with all the bytes");
+    assertThat(run.answer("a", false).readAll().commit().committed).isEqualTo(lines(100, 11));
 
     FileClock.deleteOnceOlder(file);
     run.commit();
@@ -320,6 +321,7 @@ class FollowedFolderTest {
   @ParameterizedTest
   @ValueSource(strings = {"\n", "\r\n"})
   void theVersionsOfAnObjectThatBeganWithAnUnendedRowMayBePutBack(String end) throws IOException {
+    run.url += "&replaced=grown";
     run.encoding = new Encoding.Csv(',', "n");
     put("a", "n" + end + "1");
     run.start(1).readAll().commit();
@@ -358,6 +360,7 @@ class FollowedFolderTest {
   })
   void aFileIsJudgedAlikeHoweverManyOthersWentSinceItsNamesake(
       String name, String rows, boolean old, boolean asks) throws IOException {
+    run.url += "&replaced=grown";
     int count = RecentlyDeleted.KEPT_BY_AN_INPUT + 10;
     for (int n = 0; n < count; n++) {
       Path file = Files.write(in.resolve("" + n), lines(n, 1));
@@ -517,6 +520,7 @@ class FollowedFolderTest {
 
   @Test
   void anObjectsLastLineNeedsNoLineFeedAndMayNotGoOn() throws IOException {
+    run.url += "&replaced=grown";
     put("a", "0\n1");
     assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(0, 2));
     put("a", "0\n1\n2");
@@ -603,7 +607,7 @@ class FollowedFolderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"new,1", "new,2", "rotated,2"})
+  @CsvSource({"new,1", "new,2", "rotated&copies=new,2"})
   void aRenameBeforeTheCommitStopsADeclaredFeed(String repeats, int tasks) throws IOException {
     run.url += "&repeats=" + repeats;
     put("a", "0\n");
@@ -673,6 +677,7 @@ class FollowedFolderTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aFileThatIsWrittenAgainLongAfterItWasDeletedIsNotReadAgain(boolean onS3) throws IOException {
+    run.url += "&replaced=grown";
     int count = RecentlyDeleted.KEPT_BY_AN_INPUT + 100;
     for (int round = 0; round < 3; round++) {
       for (int n = round * count; n < (round + 1) * count; n++) {

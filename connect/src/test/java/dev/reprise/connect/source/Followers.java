@@ -43,7 +43,7 @@ final class Followers implements AutoCloseable {
   String url;
   Encoding encoding;
   Duration idle;
-  int level = 7;
+  int level = 8;
 
   /** Java gives the time of writing for that of birth where a file system keeps none. */
   String birth = "creationTime";
@@ -75,6 +75,16 @@ final class Followers implements AutoCloseable {
 
   Followers(String url) {
     this.url = url;
+  }
+
+  /** Another pipeline, whose store has this one's ledgers and none of its notes. */
+  Followers fork() throws IOException {
+    var fork = new Followers(url);
+    for (Store.Listed object : store.list("ledger-", "")) {
+      fork.store.put(object.name(), ByteBuffer.wrap(store.read(object.name())));
+    }
+    fork.runs.set(runs.get());
+    return fork;
   }
 
   /** Starts an attempt from the last commit, in which no task has looked at the folder yet. */

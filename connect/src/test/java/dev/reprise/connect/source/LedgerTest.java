@@ -82,6 +82,7 @@ class LedgerTest {
 
   @Test
   void aSlowCopyWaitsHoweverManyFilesWentSince() throws IOException {
+    run.url += "&replaced=grown";
     String whole = lines(0, 2_000);
     comeAndGo("first", whole);
     for (int round = 0; round < 2; round++) {
@@ -141,6 +142,7 @@ class LedgerTest {
 
   @Test
   void anObjectThatDiffersOnlyInAnUnendedRowIsNew() throws IOException {
+    run.url += "&replaced=grown";
     run.objects = bucket::open;
     for (int rows : List.of(1, 6)) {
       bucket.put("a", lines(101, 101 + rows).strip());
@@ -165,7 +167,7 @@ class LedgerTest {
     bucket.put("a", "1\n");
     assertThat(run.readAll().commit().questions()).containsOnlyKeys("a");
     bucket.put("a", "1\n2\n");
-    assertThat(run.readAll().commit().problem()).contains("read on from where it was left");
+    assertThat(run.readAll().commit().problem()).contains("starts with all the bytes");
   }
 
   @Test
@@ -203,6 +205,7 @@ class LedgerTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void allThatRelease040KnewIsKept(int parallelism) throws IOException {
+    run.url += "&replaced=grown";
     carryOnFrom040();
     write("waits", lines(300, 305));
     run.start(parallelism).readAll().commit().start(2);
@@ -230,6 +233,7 @@ class LedgerTest {
 
   @Test
   void aFileThatRelease030DeletedWaitsUntilItIsWholeAndIsReadOn() throws IOException {
+    run.url += "&replaced=grown";
     comeAndGo("a", lines(0, 100));
     write("a", lines(0, 60));
     run.asOfRelease030().start(2).readAll().commit();

@@ -144,7 +144,7 @@ class ReadSinceTest {
 
     List<TaskSnapshot> back = stepBack();
     for (String answer : List.of("&lost=a", "&put-back=a")) {
-      try (var again = new Followers(run.url)) {
+      try (var again = run.fork()) {
         again.snapshots = back;
         for (int tasks = 1; tasks < 3; tasks++) {
           assertThatThrownBy(again.start(tasks)::readAll)
@@ -212,7 +212,7 @@ class ReadSinceTest {
     Path file = Files.write(in.resolve("a"), new byte[] {037, (byte) 0213, 010});
     assertThatThrownBy(run::readAll).hasMessageContaining("gzip");
     Files.write(file, List.of("1", "2"));
-    try (var fork = new Followers(run.url)) {
+    try (var fork = run.fork()) {
       fork.snapshots = ReadSince.addLast(stepBack(), inputs, history);
       assertThat(fork.start(1).readAll().commit().committed).containsExactly("1", "2");
     }

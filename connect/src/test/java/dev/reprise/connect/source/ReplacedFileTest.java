@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import java.util.List;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -59,8 +60,49 @@ class ReplacedFileTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void anEqualReplacementAsksAndALongerOneIsGrowth(boolean onS3, boolean isNew) throws IOException {
+  void aLongerReplacementAsks(boolean onS3, boolean isNew) throws IOException {
+    for (String repeats : onS3 ? List.of("ask") : List.of("ask", "rotated")) {
+      root = Files.createDirectory(root.resolve(repeats));
+      follow(onS3, "&repeats=" + repeats);
+      put("1\n");
+      run.readAll().commit();
+      put("1\n2\n");
+      readOnce(10);
+      assertThat(run.readAll().commit().start(2).readAll().commit().committed).containsExactly("1");
+      assertThat(String.join("", run.answer("a", isNew).readAll().commit().committed)).isEqualTo(isNew ? "112" : "12");
+      run.close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ask, grown, 123", "rotated, grown, 123", "ask, new, 112123", "rotated, new, 112123"})
+  void oneAnswerMayCoverAllLongerReplacements(String repeats, String answer, String read) throws IOException {
+    follow(false, "&repeats=%s&replaced=%s".formatted(repeats, answer));
+    for (String text : List.of("1\n", "1\n2\n", "1\n2\n3\n")) {
+      put(text);
+      readOnce(10);
+      run.readAll().start(2).readAll().commit();
+    }
+    assertThat(String.join("", run.committed)).isEqualTo(read);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongerFileMayNotReplaceAnUnreadOneUnlessItIsGrowth(boolean onS3) throws IOException {
     follow(onS3, "");
+    put("1\n");
+    run.tasks.getFirst().look();
+    put("1\n2\n");
+    assertThatThrownBy(run::readAll).hasMessageContaining("replaced=grown");
+    assertThatThrownBy(run.start(2)::readAll).hasMessageContaining("replaced=grown");
+    run.url += "&replaced=grown";
+    assertThat(run.start(1).readAll().commit().committed).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void anEqualReplacementAsksThoughALongerOneIsGrowth(boolean onS3, boolean isNew) throws IOException {
+    follow(onS3, "&replaced=grown");
     put("1\n");
     run.readAll().commit();
     put("1\n2\n");
@@ -177,13 +219,13 @@ class ReplacedFileTest {
     run = new Followers(in + "?follow=true&repeats=new");
     run.level = 6;
     put("1\n");
-    run.start(1).readAll().commit().level = 7;
+    run.start(1).readAll().commit().level = 8;
     for (String line : new String[] {"2\n", "3\n"}) {
       Files.writeString(in.resolve("a"), line, APPEND);
       run.start(2).readAll().commit();
     }
     assertThat(run.committed).containsExactly("1", "2", "3");
-
+    assertThat(run.problem()).contains("since release 0.6.0", "repeats=rotated");
     run.url = run.url.replace("=new", "=rotated");
     run.start(1).readAll().commit().url = run.url.replace("=rotated", "=new");
     Files.writeString(in.resolve("a"), "4\n", APPEND);

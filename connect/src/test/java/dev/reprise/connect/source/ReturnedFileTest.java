@@ -44,6 +44,7 @@ class ReturnedFileTest {
   })
   void aCopyIsNotReadAgainWhereverItPauses(String format, int count, boolean begunBy030)
       throws IOException {
+    run.url += "&replaced=grown";
     use(format);
     String whole = header() + records(0, count);
     // It is read in three parts, of which only the last is never release 0.3.0's.
@@ -111,6 +112,7 @@ class ReturnedFileTest {
   @CsvSource({"json", "csv"})
   void aFileOfRelease030WithALongFirstLineIsToldFromItsCopyAndFromTheNext(String format)
       throws IOException {
+    run.url += "&replaced=grown";
     use(format);
     String first = header() + "7".repeat(2_500_000) + "\n";
     comeAndGo(first + records(0, 9), true);

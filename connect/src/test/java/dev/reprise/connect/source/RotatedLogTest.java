@@ -1,5 +1,8 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.connect.Connectors;
+import java.nio.file.attribute.PosixFilePermissions;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -253,7 +256,7 @@ class RotatedLogTest {
     "_old/yesterday, sound",
     "_old/yesterday, cut",
     "previous.gz, flipped",
-    "previous, zeroed",
+    
     ".previous, sound"
   })
   void unreadLinesStopTheInputWhateverBecameOfTheirArchive(String archive, String state)
@@ -268,8 +271,8 @@ class RotatedLogTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', app.log", "'1\n', _old/app.log", "'', _old/app.log", "'1\n', app.log.1"})
-  void soDoThoseOfALogThatWasEmptyOrRotated(String read, String name) throws IOException {
+  @CsvSource({"'1\n', _old/app.log", "'1\n', app.log.1"})
+  void soDoThoseOfALogThatWasRotated(String read, String name) throws IOException {
     try (var run = follow(read, "rotated")) {
       if (!name.equals("app.log")) {
         rotate(name, "");
@@ -306,8 +309,7 @@ class RotatedLogTest {
   @CsvSource({
     "_old/other, '1\n', true, _old/previous.gz",
     "_old/other, '1\n', false, _old/previous.gz",
-    "_old/other, binary, true, _old/previous.gz",
-    "app.log.1, '1\n', true, _old/previous"
+    "_old/other, binary, true, _old/previous.gz"
   })
   void soDoThoseOfADamagedArchiveBesideAFileThatPassesForTheLogs(
       String other, String content, boolean keepsTime, String archive) throws IOException {
@@ -354,8 +356,7 @@ class RotatedLogTest {
   @CsvSource({
     "app.log.2.gz, app.log.1.gz, cut",
     "app.log.2.gz, app.log.1.gz, zeroed",
-    "app.log.2.gz, _old/app.log.1.gz, sound",
-    "_old/day-1.gz, _old/day-2.gz, sound"
+    "app.log.2.gz, _old/app.log.1.gz, sound"
   })
   void soDoThoseOfALogThatNoTaskSaw(String first, String second, String state) throws IOException {
     try (var run = follow("1\n", "rotated")) {
@@ -387,13 +388,13 @@ class RotatedLogTest {
       spoil(compress("b.log", "b.log.1.xz"), "zeroed");
       FileClock.deleteOnceOlder(in.resolve("app.log"));
       write("app.log", "3\n");
-      assertThat(run.readAll().commit().committed).containsExactlyInAnyOrder("1", "2", "3");
+      assertThat(run.readAll().commit().questions()).containsOnlyKeys("app.log");
+      assertThat(run.answer("app.log", true).readAll().commit().committed).containsExactlyInAnyOrder("1", "2", "3");
+      assertThat(run.problem()).isEmpty();
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void otherProgramsFilesStopNothingAsAnOldLogIsDeleted(boolean restarts) throws IOException {
+  @ParameterizedTest @ValueSource(booleans = {false, true}) void otherProgramsFilesStopNothingAsAnOldLogIsDeleted(boolean restarts) throws IOException {
     write("wtmp", "\0");
     FileClock.deleteOnceOlder(Files.createFile(in.resolve(".tick")));
     Files.setLastModifiedTime(
@@ -440,31 +441,181 @@ class RotatedLogTest {
   }
 
   @Test
-  void anArchiveOfNoKnownLogIsNamedUntilItsKindIsGivenUp() throws IOException {
+  void archivesOfNoKnownLogAreNamedUntilAPatternSaysThatTheyAreOthers() throws IOException {
     try (var run = follow("1\n", "rotated")) {
       write("b.log", "2\n");
       compress("b.log", "day-1");
       isNamedUntilGivenUp(run, "day-1");
-      write("b.log", "3\n");
-      compress("b.log", "day-2");
-      assertThat(run.commit().problem()).isEmpty();
+      for (String archive : List.of("day-2", "day-3")) {
+        write("b.log", "3\n");
+        compress("b.log", archive);
+      }
+      assertThat(run.commit().problem()).contains("day-2", "1 more");
+      run.url += "&others=day-*";
+      assertThat(run.start(2).readAll().commit().problem()).isEmpty();
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"day-1", "day-2"})
-  void allThatAreNamedGoWithTheirKind(String givenUp) throws IOException {
-    try (var run = follow("1\n", "rotated")) {
-      for (String archive : List.of("day-1", "day-2")) {
-        write("b.log", "2\n");
-        compress("b.log", archive);
+  @ValueSource(strings = {"app.log", "_old/app.log"})
+  void soIsThatOfALogThatWasSeenEmpty(String name) throws IOException {
+    try (var run = follow("", "rotated")) {
+      if (!name.equals("app.log")) {
+        rotate(name, "");
+        run.readAll().commit();
       }
-      assertThat(run.commit().problem()).contains("day-1", "1 more");
-      String url = run.url;
-      run.url += "&lost=" + givenUp;
-      assertThat(run.start(2).readAll().commit().problem()).isEmpty();
-      run.url = url;
-      assertThat(run.start(1).readAll().commit().problem()).isEmpty();
+      write(name, "2\n");
+      compress(name, "_old/previous");
+      isNamedUntilGivenUp(run, "_old/previous");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsAFileThatIsNotTextIfALogWentWithNoArchive(boolean hasBackup) throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      if (hasBackup) {
+        write("app.log.1", "1\n");
+      }
+      write("app.log", "2\n");
+      spoil(compress("app.log", "previous"), "zeroed");
+      isNamedUntilGivenUp(run, "previous");
+    }
+  }
+
+  @Test
+  void suchAFileIsNothingIfTheLogHasItsArchive() throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      write("wtmp", "\0");
+      compress("app.log", "app.log.1.gz");
+      write("app.log", "2\n");
+      assertThat(run.start(1).readAll().commit().committed).containsExactly("1", "2");
+      assertThat(run.problem()).isEmpty();
+    }
+  }
+
+  @Test
+  void anUnseenLogIsNamedThoughItIsDatedBeforeTheInput() throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      Files.setLastModifiedTime(write("b.log", "2\n"), FileTime.fromMillis(1_000));
+      compress("b.log", "b.log.gz");
+      stopsUntilGivenUp(run, "b.log.gz");
+    }
+  }
+
+  @Test
+  void orIsNamedLikeAnOlderFile() throws IOException {
+    Files.writeString(in.resolve("day-1"), "older than the input\n");
+    try (var run = follow("1\n", "rotated")) {
+      write("b.log", "2\n");
+      compress("b.log", "day-2.gz");
+      isNamedUntilGivenUp(run, "day-2.gz");
+    }
+  }
+
+  @Test
+  void orGetsAnUnrelatedNameBetweenTwoListings() throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      Files.move(write("b.log", "2\n"), in.resolve("previous"));
+      isNamedUntilGivenUp(run, "previous");
+    }
+  }
+
+  @Test
+  void aLogExcusesOneArchive() throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      compress("app.log", "app.log.2.gz");
+      write("app.log", "1\n");
+      compress("app.log", "app.log.1.gz");
+      stopsUntilGivenUp(run, "app.log.1.gz");
+    }
+  }
+
+  @Test
+  void aStopSaysWhatWasReadOfEachArchive() throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      write("app.log", "2\n");
+      compress("app.log", "app.log.2.gz");
+      write("app.log", "3\n");
+      compress("app.log", "app.log.1.gz");
+      write("app.log", "4\n");
+      assertThatThrownBy(run::commit).message().matches("app.log.1.gz [^;]*has read; app.log.2.gz [^;]*first 2 bytes.*");
+      FileClock.deleteOnceOlder(in.resolve("app.log.1.gz"));
+      FileClock.deleteOnceOlder(in.resolve("app.log.2.gz"));
+      write("rest.log", "2\n3\n");
+      assertThat(run.start(2).readAll().commit().committed).containsExactlyInAnyOrder("1", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void archivesAreSoughtThoughNoLogsWereDeclared() throws IOException {
+    try (var run = follow("1\n", "ask")) {
+      write("app.log", "2\n");
+      compress("app.log", "app.log.1.gz");
+      stopsUntilGivenUp(run, "app.log.1.gz");
+      write("notes", "no log\n");
+      write("b.log", "3\n");
+      compress("b.log", "_old/b.log.gz");
+      isNamedUntilGivenUp(run.start(1), "_old/b.log.gz");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ask, renamed, true, 113", "ask, renamed, false, 13",  "rotated, edited, false, 13"})
+  void aFileThatMayBeAnEditOfTheLastAsks(String repeats, String how, boolean isNew, String read) throws IOException {
+    try (var run = follow("100\n", repeats)) {
+      if (how.equals("renamed")) {
+        rotate("app.log.1", "1\n3\n");
+      } else {
+        Files.move(write(".edit", "1\n3\n"), in.resolve("app.log"), ATOMIC_MOVE);
+      }
+      assertThat(run.readAll().commit().start(2).readAll().commit().questions()).containsOnlyKeys("app.log");
+      run.answer("app.log", isNew).readAll().commit();
+      assertThat(String.join("", run.committed).replace("00", "")).isEqualTo(read);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogThatIsCopiedAndTruncatedIsReadAnewUnlessItsCopyHasMore(boolean more) throws IOException {
+    try (var run = follow("100\n", "rotated")) {
+      write("app.log.1", more ? "100\n2\n" : "100\n");
+      Files.writeString(in.resolve("app.log"), "3\n");
+      if (more) {
+        stopsUntilGivenUp(run, "app.log.1");
+      }
+      assertThat(run.readAll().commit().committed).containsExactly("100", "3");
+      rotate("app.log.2", "");
+      run.readAll().commit();
+      write("app.log.2", "4\n");
+      run.start(2).readAll().commit();
+      compress("app.log.2", "app.log.2.gz");
+      assertThat(run.readAll().commit().committed).containsExactly("100", "3", "4");
+      assertThat(run.problem()).isEmpty();
+    }
+  }
+
+  @Test void aLinkToALogInAnotherFolderIsRefused(@TempDir Path logs) throws IOException {
+    Files.setPosixFilePermissions(logs, PosixFilePermissions.fromString("rwxr-x---"));
+    Path log = Files.writeString(logs.resolve("app.log"), "1\n");
+    Files.setPosixFilePermissions(log, PosixFilePermissions.fromString("rw-r-----"));
+    Files.createSymbolicLink(in.resolve("app.log"), log);
+    var connectors = new Connectors("p", Connectors.class.getClassLoader());
+    try (var source = connectors.source("in", in + "?follow=true&repeats=rotated")) {
+      assertThatThrownBy(source::plan).hasMessageContaining("is a link to a log");
+    }
+  }
+
+  @Test
+  void anInputThatRanWithoutAccountsPassesOverOnlyWhatIsOlderThanItsLastLine() throws IOException {
+    write("app.log", "1\n");
+    try (var run = new Followers(in + "?follow=true&files=*.log")) {
+      run.level = 7;
+      Files.setLastModifiedTime(write("a.log.1", "old\n"), FileTime.fromMillis(1_000));
+      run.start(1).readAll().commit();
+      write("b.log.1", "2\n");
+      run.level = 8;
+      assertThat(run.start(2).readAll().commit().problem()).startsWith("b.log.1 ").doesNotContain(" more");
     }
   }
 
@@ -541,12 +692,11 @@ class RotatedLogTest {
       Files.move(write("b.log", "2\n"), in.resolve("day-1"));
       run.start(1).readAll().commit();
       Files.move(write("b.log", "3\n"), in.resolve("day-2"));
-      isNamedUntilGivenUp(run, "day-1");
+      assertThat(run.commit().start(3).commit().problem()).contains("day-1 ", "1 more");
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"previous, true", "_old/previous, true", "previous, false", "_old/b.log, false"})
+  @ParameterizedTest @CsvSource({"previous, true", "_old/previous, true", "previous, false", "_old/b.log, false"})
   void soIsAPlainFileThatCameAsAnEmptyLogWentOrInAStop(String name, boolean wasSeenEmpty)
       throws IOException {
     try (var run = follow("1\n", "rotated")) {
@@ -567,9 +717,7 @@ class RotatedLogTest {
   void soIsOneWithADateBeforeItsExtensionIfTheLogsNameChangedHands() throws IOException {
     Files.writeString(in.resolve("app-20270101.log"), "older than the input\n");
     Files.writeString(in.resolve("app.log"), "1\n");
-    try (var run = new Followers(in + "?follow=true&files=app.log&repeats=rotated")) {
-      run.start(1).readAll().commit();
-      write("app-2.log", "another writer's\n");
+    try (var run = new Followers(in + "?follow=true&files=app.log&repeats=rotated&others=app-?.log&replaced=new")) { run.start(1).readAll().commit(); write("app-2.log", "another writer's\n");
       assertThat(run.start(2).readAll().commit().problem()).isEmpty();
 
       FileClock.deleteOnceOlder(in.resolve("app.log"));
@@ -582,10 +730,10 @@ class RotatedLogTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "&files=*.log"})
-  void otherFilesAreNotNamed(String pattern) throws IOException {
+  void filesThatAreSaidToBeOthersAreNotNamed(String pattern) throws IOException {
     Files.createDirectory(in.resolve("_old"));
     Files.writeString(in.resolve("app.log"), "1\n");
-    try (var run = new Followers(in + "?follow=true&repeats=rotated" + pattern)) {
+    try (var run = new Followers(in + "?follow=true&repeats=rotated&others={*part*,b-*,_notes*}" + pattern)) {
       run.start(2).readAll().commit();
       for (String name : List.of("_old/part-1", "_old/b-1.log", ".part", "_notes")) {
         write(name, "no log\n");

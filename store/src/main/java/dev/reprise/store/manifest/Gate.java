@@ -50,7 +50,10 @@ public enum Gate {
   /** Large changes and summaries are stored in sections. */
   SECTIONS(7),
   /** A manifest may have an {@link Amendment}. */
-  AMENDMENTS(7);
+  AMENDMENTS(7),
+
+  /** A followed file asks unless its id or its bytes account for it, and options answer for good. */
+  ACCOUNTED_FILES(8);
 
   private final int level;
 
