@@ -1,5 +1,7 @@
 package dev.reprise.s3;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.Unavailable;
 import java.io.IOException;
@@ -42,10 +44,9 @@ final class S3Errors {
     if (e instanceof S3Exception reply) {
       return reply.isThrottlingException() || PASSING.contains(reply.statusCode());
     }
-    // A reply that is cut off fails in its parser.
-    return e.getCause() instanceof IOException
-        || e.getCause() instanceof RetryableException
-        || e.getCause() instanceof XMLStreamException;
+    // A reply that is cut off fails in its parser, and the SDK wraps a failed lookup twice.
+    return Stream.iterate(e.getCause(), Objects::nonNull, Throwable::getCause)
+        .anyMatch(it -> it instanceof IOException || it instanceof RetryableException || it instanceof XMLStreamException);
   }
 
   static String errorCode(S3Exception e) {

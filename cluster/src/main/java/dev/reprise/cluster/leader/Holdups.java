@@ -23,8 +23,9 @@ record Holdups(Plan plan, List<OperatorGauge> gauges) {
   @Nullable String first(long epoch, List<Member> late, long overdueMillis) {
     for (OperatorGauge gauge : gauges) {
       if (gauge.stuckMillis() > STUCK_MILLIS) {
-        return "%s has been on one batch for %d s: its code may loop or block, or wait for the store"
-            .formatted(gauge.operator(), gauge.stuckMillis() / 1_000);
+        String held = plan.isSource(gauge.operator()) ? gauge.held() : null;
+        return "%s has been on one batch for %d s: %s".formatted(gauge.operator(), gauge.stuckMillis() / 1_000,
+          Objects.requireNonNullElse(held, "its code may loop or block, or wait for the store"));
       }
     }
     return !late.isEmpty() && overdueMillis > OVERDUE_MILLIS
