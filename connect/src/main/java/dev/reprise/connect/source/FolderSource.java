@@ -92,7 +92,7 @@ public final class FolderSource implements Source {
   int level;
 
   private @Nullable Following following;
-  private volatile @Nullable FolderWatch watch;
+  volatile @Nullable FolderWatch watch;
   private final @Nullable Encoding encoding;
   final ByteWriter framedLines = new ByteWriter();
   final BlockShare blocks = new BlockShare();

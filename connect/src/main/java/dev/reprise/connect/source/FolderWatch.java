@@ -71,7 +71,7 @@ final class FolderWatch {
  private final boolean keepsAccounts;
   private final GrownElsewhere grown;
   private final FormerNames formerNames;
-  private final Map<String, FollowedFile> open = new TreeMap<>();
+  final Map<String, FollowedFile> open = new TreeMap<>();
   private final List<String> gone = new ArrayList<>();
   private final Queue<FollowedFile> toPatrol = new ConcurrentLinkedQueue<>();
   private final RepeatedWork lister;
@@ -365,11 +365,9 @@ final class FolderWatch {
         throw new IOException(notice);
       }
     } else {
-      try {
-        compare();
-      } catch (IOException e) {
-        seen.await(); // So that the failure does not outrun the note of its cause.
-        throw e;
+      List<FileRead> committed = started ? List.of() : Stream.concat(deleted.files(), open.values().stream().map(it -> new FileRead(it.name, it.read.offset(), it.read.cursor().note(), 0, 0))).toList();
+      try { compare(); } catch (IOException e) { seen.await(); // So that the failure does not outrun the note of its cause.
+        throw archives == null || started ? e : archives.explain(e, listing, committed.stream());
       }
     }
     if (!started) {

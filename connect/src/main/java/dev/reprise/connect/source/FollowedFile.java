@@ -31,11 +31,6 @@ final class FollowedFile extends FileReader {
   /** Holds the reading of followed files for a second time to 10 MB a second for each task. */
   private static final long PATROL_PAUSE_NANOS = 100_000_000;
 
-  /** How long the file may end inside a quote, or inside any record, before it is named. */
-  private static final long OPEN_QUOTE_NANOS = 5_000_000_000L;
-
-  private static final long HALF_RECORD_NANOS = 60_000_000_000L;
-
   /** In a file that has no lines, this much stands for its start. */
   private static final int BINARY_START_BYTES = 4096;
 
@@ -57,7 +52,7 @@ final class FollowedFile extends FileReader {
   /** What has been read beyond this is surely not committed. */
   long offsetAtBarrier;
 
-  private long grewAt = System.nanoTime();
+  long grewAt = System.nanoTime();
   private long lookedAt;
  private long fetchesChecked;
   private boolean passingOver;
@@ -69,12 +64,15 @@ final class FollowedFile extends FileReader {
   /** How far {@link #recoverChecksums} has got. */
   private ReadSoFar readAgain = NOTHING;
 
-  /** When the file last gave a record, or had no part of one left. */
-  private long wholeAt = System.nanoTime();
+  private final HalfRecord half;
+
+  /** What the listing had when the file was last read. */
+  private @Nullable Entry lookedAs;
 
   FollowedFile(FolderSource source, FolderWatch watch, String name, Cursor from) {
     super(source, name, from);
     this.watch = watch;
+ this.half = new HalfRecord(name);
     this.before = read;
     this.offsetAtBarrier = from.offset();
     this.givenUpAt = source.lost.contains(name) ? from.offset() : -1;
@@ -283,17 +281,18 @@ final class FollowedFile extends FileReader {
     Status held = watch.arrivals.statusOf(name);
     if (held != null) {
       lengthSeen = read.all() ? 0 : read.traits().length();
-      Status status = noteHoldUp(held, now);
+      Status status = half.note(this, held, now);
       lengthSeen = -1;
       return status;
     }
     if ((source.remote || now - grewAt > QUIET_NANOS) && lengthSeen >= 0 && seemsUnchanged(now)) {
-      return noteHoldUp(Status.CAUGHT_UP, now);
+      return half.note(this, Status.CAUGHT_UP, now);
     }
     lookedAt = now;
-    if (isAllReadAndUnchanged(now)) {
+ lookedAs = watch.listing().inputs.get(name);
+ if (isAllReadAndUnchanged(now)) {
       lengthSeen = read.offset();
-      return noteHoldUp(Status.CAUGHT_UP, now);
+      return half.note(this, Status.CAUGHT_UP, now);
     }
     before = read;
     Status status;
@@ -329,12 +328,12 @@ final class FollowedFile extends FileReader {
     }
     read = read.withAll(lengthSeen == read.offset() && !isRewrittenBatchIn(watch.listing()));
     if (read.offset() > before.offset()) {
-      grewAt = wholeAt = now;
+      grewAt = half.wholeAt = now;
     }
     if (read.offset() > before.offset() || (before.all() && !read.all())) {
       watch.seen.saw(name, read);
     }
-    return noteHoldUp(status, now);
+    return half.note(this, status, now);
   }
 
   /** Its first records can't be read as they are, so the operator will be asked to change them. */
@@ -500,24 +499,6 @@ final class FollowedFile extends FileReader {
     return end > 0 ? end : got;
   }
 
-  /** Rows that wait behind an open quote are a backlog, so their file must not become idle. */
-  private Status noteHoldUp(Status status, long now) {
-    boolean half = status == Status.CAUGHT_UP && lengthSeen > read.offset();
-    wholeAt = half ? wholeAt : now;
-    if (now - wholeAt < (inQuote ? OPEN_QUOTE_NANOS : HALF_RECORD_NANOS)) {
-      source.holdUps.remove(name);
-    } else {
-      String what =
-          inQuote
-              ? "has a quote in line %d that is not closed, and the rows after it wait. Close it,"
-                  + " or after 16 MiB that line is a bad record"
-              : "ends in the middle of record %d, which is read once it is whole. A line needs its"
-                  + " line feed";
-      source.holdUps.put(name, name + " in " + folder.url() + " " + what.formatted(linesRead + 1));
-    }
-    return half && inQuote ? Status.WAITING : status;
-  }
-
   /** Of an object, without reading it, which is refused once it has been archived. */
   private boolean isAllReadAndUnchanged(long now) throws IOException {
     FolderListing listing = watch.listing();
@@ -549,7 +530,9 @@ final class FollowedFile extends FileReader {
       return now - lookedAt < FRESH_NANOS;
     }
     Entry entry = listing.inputs.get(name);
-    return isFresh(listing, now) && entry != null && entry.length() == lengthSeen;
+    // Bytes that were no record may be written over.
+    return isFresh(listing, now) && entry != null && entry.length() == lengthSeen
+        && (lengthSeen == read.offset() || entry.equals(lookedAs));
   }
 
   /** Checks the file from another thread, and returns whether it must be checked again. */

@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import java.util.TreeSet;
+import java.util.Collection;
 import dev.reprise.connect.ledger.Ledger.Trace;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
@@ -38,11 +40,11 @@ final class LogArchives {
   /** What any task has read is in the last commit after so many barriers. */
   private static final int BARRIERS_TO_COMMIT = 3;
 
-  private record Log(String name, ReadSoFar read) {
+  private record Log(String name, String partition, ReadSoFar read) {
     static final Comparator<Log> FURTHEST_LAST = Comparator.<Log>comparingLong(it -> it.read.offset()).thenComparingLong(Log::writtenAt);
 
  static Log of(FileRead file) {
-      return new Log(RotatedName.logOf(file.name()), ReadSoFar.of(file));
+      return new Log(RotatedName.logOf(file.name()), file.name(), ReadSoFar.of(file));
     }
 
     long writtenAt() {
@@ -97,6 +99,7 @@ final class LogArchives {
   private Set<FileId> listed = Set.of();
   private List<FileId> anotherTasksLogs = List.of();
   private long barriers;
+ private boolean hasStopped;
 
   /** Up to this barrier, a file may be the archive of another task's log that no commit has. */
   private long doubtfulUntil = -1;
@@ -176,14 +179,36 @@ final class LogArchives {
           means.seen().changed(stopAt(log));
         }
       }
-      List<String> names = List.copyOf(unread.keySet());
-      throw source.missing(
-          names,
+      throw stop(unread, List.of());
+    }
+  }
+
+  /**
+   * Names the archives too, if logs have gone with lines that were seen and not committed.
+   *
+   * @param logs the task's files as the last commit has them
+   */
+  IOException explain(IOException failure, FolderListing listing, Stream<FileRead> logs) throws IOException {
+    if (hasStopped || !listing.deep) {
+      return failure;
+    }
+    list(listing);
+    List<Log> gone = unarchived(logs.map(Log::of), listing);
+    Map<String, String> unread = new TreeMap<>();
+    var search = new Search(listing, gone, gone, unread);
+    search.run();
+    return unread.isEmpty() ? failure : stop(unread, search.cutShort);
+  }
+
+  /** {@code logs} must be given up too. */
+  private IOException stop(Map<String, String> unread, Collection<String> logs) {
+    hasStopped = true;
+    List<String> names = List.copyOf(unread.keySet());
+      return source.missing(Stream.concat(names.stream(), logs.stream()).toList(),
           unread.get(names.getFirst())
               + names.stream().skip(1).map(it -> "; " + it + " " + unread.get(it)).collect(Collectors.joining()),
           "put the unread lines in a new file that is input, and move %s out of the folder"
               .formatted(names.size() == 1 ? "this one" : "these"));
-    }
   }
 
   private String scope(boolean allFiles) {
@@ -281,6 +306,7 @@ final class LogArchives {
   private final class Search {
     private final FolderListing listing;
  private final List<Log> gone;
+ private final Set<String> cutShort = new TreeSet<>();
     private final List<Log> justGone;
     private final Map<String, String> unread;
     private final Map<Log, Other> archives = new LinkedHashMap<>();
@@ -359,7 +385,8 @@ final class LogArchives {
               file.name,
               scan.describe(log.name)
                   + (archive == null ? "" : ", unless %s is that log".formatted(archive.name)));
-          return;
+ cutShort.add(log.partition);
+ return;
         } else if (file.isOpen()) {
           settle(file, Verdict.NAMED);
  file.named = true;

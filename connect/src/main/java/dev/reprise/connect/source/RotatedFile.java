@@ -22,6 +22,7 @@ final class RotatedFile implements Source.Reader {
 
   private final FolderSource source;
   private final SeenFiles seen;
+ private final HalfRecord half;
 
   /** Null until a listing has shown where the file is. */
   private @Nullable At at;
@@ -29,6 +30,7 @@ final class RotatedFile implements Source.Reader {
   RotatedFile(FolderSource source, SeenFiles seen, String name, ReadSoFar read, long linesRead) {
     this.source = source;
     this.seen = seen;
+ this.half = new HalfRecord(name);
     this.name = name;
     this.read = read.withAll(false);
     this.linesRead = linesRead;
@@ -62,11 +64,12 @@ final class RotatedFile implements Source.Reader {
     reader.linesRead = linesRead;
     try {
       Status status = reader.read(maxLines, into);
-      if (reader.read.offset() > read.offset()) {
+      long now = System.nanoTime();
+      if (reader.read.offset() > read.offset()) { half.wholeAt = now;
         seen.saw(name, reader.read);
       }
       read = reader.read;
-      return status;
+ return half.note(reader, status, now);
     } catch (IOException e) {
       if (reader.isStillThere()) {
         throw e;

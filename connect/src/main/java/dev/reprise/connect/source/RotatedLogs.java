@@ -231,7 +231,8 @@ final class RotatedLogs {
     open.remove(file.id());
     gone.accept(file.name);
     seen.gone(file.name);
-    source.ended(file.name);
+    source.holdUps.remove(file.name);
+ source.ended(file.name);
     note(file);
     remember(file.name, file.read, file.linesRead);
 

@@ -455,7 +455,15 @@ class FollowedFolderTest {
   }
 
   @Test
-  void aPipeIsPassedOver() throws Exception {
+  void aQuietFileThatIsFilledInWithoutGrowingIsReadOn() throws IOException {
+    Path file = Files.writeString(in.resolve("a"), "1\n  ");
+    Followers.Task task = run.start(1).readAll().commit().tasks.getFirst();
+    Files.setLastModifiedTime(Files.writeString(file, "1\n2\n"), FileTime.fromMillis(1_000));
+    task.watched("a").grewAt -= Duration.ofMinutes(1).toNanos();
+    assertThat(run.readAll().commit().committed).containsExactly("1", "2");
+  }
+
+  @Test void aPipeIsPassedOver() throws Exception {
     assertThat(new ProcessBuilder("mkfifo", in + "/pipe").start().waitFor()).isZero();
     assertThat(run.start(1).readAll().commit().problem()).isEmpty();
   }

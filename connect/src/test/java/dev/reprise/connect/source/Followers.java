@@ -315,6 +315,10 @@ final class Followers implements AutoCloseable {
       }
     }
 
+    FollowedFile watched(String name) {
+      return source.watch.open.get(name);
+    }
+
     Set<Integer> partitions() {
       return new TreeMap<>(positions).keySet();
     }

@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.api.connect.Source;
+import java.util.ArrayList;
 import dev.reprise.connect.Connectors;
 import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
@@ -592,6 +594,38 @@ class RotatedLogTest {
       compress("app.log.2", "app.log.2.gz");
       assertThat(run.readAll().commit().committed).containsExactly("100", "3", "4");
       assertThat(run.problem()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theArchiveOfABusyLogIsNamedWithWhatWasCommitted(boolean onlyListed) throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      write("app.log", "2\n");
+      var _ = onlyListed ? run.commit() : run.readAll();
+      write("app.log", "3\n");
+      compress("app.log", "app.log.1.gz");
+      write("app.log", "4\n");
+      assertThatThrownBy(run.start(2)::readAll).hasMessageContainingAll("app.log.1.gz", "first 2 bytes", "lost=app.log.1.gz,app.log ");
+      write("rest.log", "2\n3\n");
+      run.url += "&lost=app.log.1.gz,app.log";
+      assertThat(run.start(1).readAll().commit().committed).containsExactlyInAnyOrder("1", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void itsRowsBehindAnOpenQuoteHoldTheWatermark() throws IOException {
+    try (var run = follow("", "rotated")) {
+      run.encoding = new Encoding.Csv(',', "n");
+      write("app.log", "n\n1\n\"2\n3\n");
+      run.start(1).readAll().commit();
+      rotate("app.log.1", "");
+      Followers.Task task = run.readAll().commit().tasks.getFirst();
+      List<Source.Status> states = new ArrayList<>();
+      for (int partition : task.partitions()) {
+        states.add(task.read(partition, 10));
+      }
+      assertThat(states).containsExactlyInAnyOrder(Source.Status.WAITING, Source.Status.CAUGHT_UP);
     }
   }
 
