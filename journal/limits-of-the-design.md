@@ -103,7 +103,7 @@ An open descriptor would keep the lines only while one task lives, and not throu
 
 That is the only history that can't be noticed. We once claimed the same for a log of which no byte was read, if its archive's name does not show whose it is. A tester, a model, refuted that: the lines are still in the folder. Such a file can't be told from another program's, which is a reason not to stop, but none to be silent. [`status` now names it.](bugs/unseen-log-with-a-new-name.md)
 
-Three such histories are still silent, so that ordinary folders stay quiet. **They are an open bug,** and each has a case. In each, no task ever listed the log. Another model looked for a twin of each, which gives the same listings and bytes, and in which silence is right.
+In release 0.7.0 three such histories were still silent, so that ordinary folders stayed quiet. [They are now named](accounting-for-files.md), and the rest of this section is about that release. In each, no task ever listed the log. Another model looked for a twin of each, which gives the same listings and bytes, and in which silence is right.
 
 | The log's archive | Its twin | Verdict |
 |---|---|---|

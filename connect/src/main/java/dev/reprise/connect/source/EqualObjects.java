@@ -65,11 +65,18 @@ final class EqualObjects {
     lock.lock();
     try {
       index(listing);
-      for (Listed other : byLength.getOrDefault(gone.offset(), List.of())) {
-        if (other.entry.modifiedMillis() >= was.modifiedMillis()
-            && ((was.id().isKnown() && was.id().equals(other.entry.version()))
-                || (was.end().isKnown() && was.end().equals(endOf(other, source))
-                    && gone.startsFile(source.folder, other.name)))) {
+      List<Listed> later =
+          byLength.getOrDefault(gone.offset(), List.of()).stream()
+              .filter(it -> it.entry.modifiedMillis() >= was.modifiedMillis())
+              .toList();
+      for (Listed other : later) {
+        if (was.id().isKnown() && was.id().equals(other.entry.version())) {
+          return other.name;
+        }
+      }
+      readEnds(was.end().isKnown() ? later : List.of(), source);
+      for (Listed other : later) {
+        if (was.end().isKnown() && was.end().equals(ends.get(other)) && gone.startsFile(source.folder, other.name)) {
           return other.name;
         }
       }
@@ -79,11 +86,10 @@ final class EqualObjects {
     }
   }
 
-  private FileEnd endOf(Listed object, FolderSource source) throws IOException {
-    if (!ends.containsKey(object)) {
-      ends.put(object, end(object, source));
-    }
-    return requireNonNull(ends.get(object));
+  private void readEnds(List<Listed> objects, FolderSource source) throws IOException {
+    List<Listed> unread = objects.stream().filter(it -> !ends.containsKey(it)).toList();
+    var read = Parallel.map(Thread::startVirtualThread, unread, it -> end(it, source)).iterator();
+    unread.forEach(it -> ends.put(it, read.next()));
   }
 
   private void index(FolderListing listing) {
@@ -103,10 +109,8 @@ final class EqualObjects {
   private List<Listed> endingLike(Listed own, List<Listed> alike, FolderSource source)
       throws IOException {
     if (!byEnd.containsKey(own.entry.length())) {
-      List<Listed> unread = alike.stream().filter(it -> !ends.containsKey(it)).toList();
-      var read = Parallel.map(Thread::startVirtualThread, unread, it -> end(it, source)).iterator();
-      unread.forEach(it -> ends.put(it, read.next()));
-      byEnd.put(
+      readEnds(alike, source);
+byEnd.put(
           own.entry.length(),
           alike.stream().collect(groupingBy(it -> requireNonNull(ends.get(it)))));
     }

@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.source.FolderListing.Entry;
@@ -191,7 +192,7 @@ final class FileFate {
       }
     }
     // On S3 and between file systems, a rename is a copy and a deletion.
-    for (String other : recent) {
+    for (String other : file.gaveRecords() ? recent : List.<String>of()) {
       if (!other.equals(file.name)
           && cameSince.test(other)
           && hasItsBytes(other, requireNonNull(listing.entry(other)))) {

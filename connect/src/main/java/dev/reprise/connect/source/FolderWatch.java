@@ -365,7 +365,7 @@ final class FolderWatch {
         throw new IOException(notice);
       }
     } else {
-      List<FileRead> committed = started ? List.of() : Stream.concat(deleted.files(), open.values().stream().map(it -> new FileRead(it.name, it.read.offset(), it.read.cursor().note(), 0, 0))).toList();
+      List<FileRead> committed = started ? List.of() : Stream.concat(deleted.files(), open.values().stream().map(it -> new FileRead(it.name, it.read.offset(), it.read.cursor().note(), it.linesRead, 0))).toList();
       try { compare(); } catch (IOException e) { seen.await(); // So that the failure does not outrun the note of its cause.
         throw archives == null || started ? e : archives.explain(e, listing, committed.stream());
       }

@@ -40,11 +40,11 @@ final class LogArchives {
   /** What any task has read is in the last commit after so many barriers. */
   private static final int BARRIERS_TO_COMMIT = 3;
 
-  private record Log(String name, String partition, ReadSoFar read) {
+  private record Log(String name, String partition, ReadSoFar read, long lines) {
     static final Comparator<Log> FURTHEST_LAST = Comparator.<Log>comparingLong(it -> it.read.offset()).thenComparingLong(Log::writtenAt);
 
  static Log of(FileRead file) {
-      return new Log(RotatedName.logOf(file.name()), file.name(), ReadSoFar.of(file));
+      return new Log(RotatedName.logOf(file.name()), file.name(), ReadSoFar.of(file), file.lines());
     }
 
     long writtenAt() {
@@ -371,7 +371,7 @@ final class LogArchives {
     private void compare(Other file, ArchiveScan scan) throws IOException {
       for (Log log : logsFor(file)) {
         Other archive = archives.get(log);
-        boolean continues = scan.continues(log.read);
+        boolean continues = source.gaveRecords(log.lines) && scan.continues(log.read);
         boolean mayHide =
             file.verdict == null
                 && justGone.contains(log)
