@@ -131,7 +131,9 @@ class FramedFilesTest {
             it.read("in", Row.class, Format.csv()).untimed().map(Long.class, Row::n).writeTo("out");
     Path file = Files.writeString(in.resolve("a"), committed);
     String good = (committed.isEmpty() ? "n,text\n" : committed) + "1,b\n";
-    try (var run = new LocalPipeline(copy, in + "?follow=true").start(1)) {
+    // Another file that starts with committed rows would ask.
+    String options = committed.contains("0,a") ? "&replaced=grown" : "";
+    try (var run = new LocalPipeline(copy, in + "?follow=true" + options).start(1)) {
       do {
         run.commit();
       } while (run.snapshots.getFirst().positions().getFirst().offset() < committed.length());

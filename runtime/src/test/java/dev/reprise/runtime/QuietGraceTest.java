@@ -17,7 +17,7 @@ class QuietGraceTest {
   @Test
   void aGraceEndsWithoutABarrier(@TempDir Path in) throws Exception {
     Path file = Files.writeString(in.resolve("a"), "1\n");
-    Files.writeString(in.resolve("b"), "1\n");
+    Files.writeString(in.resolve("b"), "2\n");
     var closed = new AtomicLong();
     PipelineDefinition counts =
         pipeline ->

@@ -83,7 +83,7 @@ class SlowListingTest {
       }
       assertThat(run.snapshots.getFirst().questions())
           .extracting(Question::file)
-          .containsExactly("b", "c");
+          .containsExactly("c");
     }
   }
 }

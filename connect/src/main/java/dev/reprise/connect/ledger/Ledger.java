@@ -45,12 +45,11 @@ import org.jspecify.annotations.Nullable;
  * r/ID/              how far a file with that id was read, under one of this task's names
  * i/ID/              the name that a file with that id last had, whichever task's it was
  * t//NAME            the {@link Trace} of the last file that gave records under a name
- * p//NAME            the arrival of a name that was found to be no copy
  * e//NAME            the equal object that stayed when one of that name went
  * x/ID/              the {@link Account} of a file that is not input
  * y/TRAITS/          the id of the last such file that had those traits
  * u/ID/              present once a file that has gone has accounted for another
- * b//SCOPE           present once the files that are older than the input have been passed over
+ * b//PATTERN         the time up to which release 0.7.0 took files to be older than the input
  * a//NAME            the time up to which release 0.7.0 had accounted for a log's archives
  * </pre>
  *
@@ -293,12 +292,8 @@ public final class Ledger implements AutoCloseable {
     return number(key('a', "", log));
   }
 
-  public void noteBeginning(String scope) {
- put(key('b', "", scope), 1);
-  }
-
-  /** 0 if none was noted. Release 0.7.0 noted a time of writing under the input's pattern. */
- public long beginning(String scope) throws IOException { return number(key('b', "", scope));
+  /** 0 if none was noted. */
+ public long beginning(String pattern) throws IOException { return number(key('b', "", pattern));
   }
 
   public void noteTrace(String name, Trace trace) {
@@ -308,15 +303,6 @@ public final class Ledger implements AutoCloseable {
   /** Null if the file left before traces were kept. */
   public @Nullable Trace traceOf(String name) throws IOException {
     return get(key('t', "", name), Trace.class);
-  }
-
-  /** Records that the file which has the name now repeats no other. */
-  public void noteOriginal(String name) throws IOException {
-    put(key('p', "", name), use(name).departures + 1);
-  }
-
-  public boolean isOriginal(String name) throws IOException {
-    return number(key('p', "", name)) == use(name).departures + 1;
   }
 
   public void noteCopy(String gone, String copy) {
@@ -382,10 +368,10 @@ public final class Ledger implements AutoCloseable {
 
   /** Ends an epoch. The result completes once the rows so far are durable. */
   public CompletableFuture<LedgerSnapshot> snapshot(
-      long epoch, List<Question> questions, boolean newMeansBatches) {
+      long epoch, List<Question> questions, boolean newMeansBatches, List<String> uncompared, @Nullable String accountedScope) {
     return requireNonNull(state)
         .snapshot(epoch)
-        .thenApply(runs -> new LedgerSnapshot(shareId, runs, questions, newMeansBatches));
+        .thenApply(runs -> new LedgerSnapshot(shareId, runs, questions, newMeansBatches, uncompared, accountedScope));
   }
 
   private static byte[] key(char kind, Object detail, String name) {

@@ -66,7 +66,10 @@ final class Arrivals {
     /** Whether it has no record, or part of one, that could be new. */
     boolean owesNothing;
 
-    /** Whether it has no records, and can only be new or ask once it has. */
+    /** Whether it was found to be no copy, before this attempt. */
+ boolean compared;
+
+ /** Whether it has no records, and can only be new or ask once it has. */
     boolean awaitsRecords;
 
     /** Whether it may be the very file that left, and so asks even if repeats are new. */
@@ -93,6 +96,9 @@ final class Arrivals {
   /** As {@link RecentlyDeleted#namelessUntil}. */
   private final long namelessUntil;
 
+  /** Whether the last commit had found that a file was no copy. */
+  private final Predicate<String> wasCompared;
+
   private final EqualFiles equalFiles;
   
   /** The task's names that are new in the listing that is being judged. */
@@ -106,7 +112,8 @@ final class Arrivals {
       FolderSource source,
       FolderSource.Following means,
       FileAnswers answers,
-      List<Question> committed, long namelessUntil, Set<String> planned) {
+      List<Question> committed, long namelessUntil, Set<String> planned, Predicate<String> wasCompared) {
+ this.wasCompared = wasCompared;
     this.equalFiles = new EqualFiles(source);
     
     this.planned = planned;
@@ -128,13 +135,14 @@ final class Arrivals {
     Ledger.Use use = ledger.use(file.name);
     Question asked = committed.get(file.name);
     if (use.departures() == 0
-        && (!asksOfCopies() || ledger.isOriginal(file.name)) && asked == null
+        && (!asksOfCopies() || wasCompared.test(file.name)) && asked == null
         && ledger.digests(file.name).isEmpty()
         && !mayBeNameless(file.read.traits().modifiedMillis(), use)) {
       return;
     }
     var held = new Waiting();
     held.question = asked;
+ held.compared = asked == null && wasCompared.test(file.name);
     held.inPlace = asked != null && asked.reason().equals(IN_PLACE);
     held.owesNothing =
         file.read.all()
@@ -241,6 +249,7 @@ final class Arrivals {
     var unjudged = new Waiting();
     unjudged.question = before == null ? null : before.question; // In case the file can't be read.
     unjudged.inPlace = before != null && before.inPlace;
+ unjudged.compared = before != null && before.compared;
     waiting.put(name, unjudged);
     FileScan scan = before == null ? null : grownScan(before, entry);
     Ledger.Use use = ledger.use(name);
@@ -273,12 +282,10 @@ final class Arrivals {
               ? NEW
               : startOf(scan, entry, likeness, use, file);
     }
-    if (NEW.equals(start) && asksOfCopies() && !calledNew.contains(arrival(name, use)) && !ledger.isOriginal(name)) {
+    if (NEW.equals(start) && asksOfCopies() && !calledNew.contains(arrival(name, use)) && !unjudged.compared) {
       start = startOfCopy(scan, listing, use, before == null ? null : before.question, file);
     }
-    if (NEW.equals(start) && asksOfCopies()) {
-      ledger.noteOriginal(name);
-    }
+    
     if (start == null) {
       waiting.put(name, file);
       if (file.question != null && (before == null || before.question == null)) {
@@ -536,6 +543,10 @@ final class Arrivals {
 
   private static String arrival(String name, Ledger.Use use) {
     return HexFormat.of().toHexDigits(FileId.hash(use.departures() + " " + name), ARRIVAL_DIGITS);
+  }
+
+  List<String> uncompared() {
+    return waiting.entrySet().stream().filter(it -> !it.getValue().compared && it.getValue().question == null).map(Map.Entry::getKey).toList();
   }
 
   List<Question> questions() {

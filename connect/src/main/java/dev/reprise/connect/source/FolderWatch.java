@@ -143,7 +143,9 @@ final class FolderWatch {
     this.deleted = new RecentlyDeleted(owns, left);
     var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
     Set<String> planned = ReadInFolder.isBeforeFirstEpoch(restored) ? positions.stream().map(FileRead::name).collect(Collectors.toSet()) : Set.of();
-    this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil(), planned);
+    Set<String> uncompared = restored.stream().flatMap(task -> Stream.ofNullable(task.ledger())).flatMap(it -> it.uncompared().stream()).collect(Collectors.toSet());
+    this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil(), planned,
+       name -> keepsAccounts && !planned.contains(name) && !uncompared.contains(name));
     boolean areLogs = arrivals.areLogs() && Gate.DECLARED_FEEDS.isOpenAt(means.level());
     this.rotated = new RotatedLogs(source, means, deleted, areLogs, gone::add);
     boolean hasArchives = !source.remote && (keepsAccounts ? answers.feed() != Feed.BATCHES : areLogs && isOnlyAppendedTo());
@@ -798,7 +800,7 @@ final class FolderWatch {
   }
 
   CompletableFuture<LedgerSnapshot> snapshotLedger(long epoch) {
-    return means.ledger().snapshot(epoch, arrivals.questions(), newMeansBatches);
+    return means.ledger().snapshot(epoch, arrivals.questions(), newMeansBatches, keepsAccounts ? arrivals.uncompared() : List.of(), keepsAccounts && archives != null ? archives.accountedScope : null);
   }
 
   private void listInBackground() throws IOException {

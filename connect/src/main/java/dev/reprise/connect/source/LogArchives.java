@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import java.util.Objects;
+import dev.reprise.store.manifest.LedgerSnapshot;
 import java.util.TreeSet;
 import java.util.Collection;
 import dev.reprise.connect.ledger.Ledger.Trace;
@@ -98,6 +100,10 @@ final class LogArchives {
   private Set<String> sought = Set.of();
   private Set<FileId> listed = Set.of();
   private List<FileId> anotherTasksLogs = List.of();
+  
+  /** As {@link LedgerSnapshot#accountedScope}. */
+  @Nullable String accountedScope;
+
   private long barriers;
  private boolean hasStopped;
 
@@ -118,6 +124,7 @@ final class LogArchives {
     this.arrivals = arrivals;
     this.onlyLogs = means.answers().feed() == FileAnswers.Feed.LOGS;
     learn(restored);
+    accountedScope = restored.stream().map(TaskSnapshot::ledger).filter(Objects::nonNull).map(LedgerSnapshot::accountedScope).filter(Objects::nonNull).findAny().orElse(null);
   }
 
   private void learn(List<TaskSnapshot> commit) {
@@ -146,7 +153,7 @@ final class LogArchives {
    * @param departed the task's latest files to have left their names
    */
   void check(FolderListing listing, Stream<FileRead> departed) throws IOException {
-    if (ledger.beginning(scope(onlyLogs)) == 0 && !begin(listing)) {
+    if (!scope(onlyLogs).equals(accountedScope) && !begin(listing)) {
       return;
     }
     list(listing);
@@ -227,7 +234,7 @@ final class LogArchives {
         committed.values().stream()
             .mapToLong(Log::writtenAt)
             .reduce(ledger.beginning(source.choices.pattern()), Math::max);
-    boolean keptSome = ledger.beginning(scope(!onlyLogs)) > 0;
+    boolean keptSome = scope(!onlyLogs).equals(accountedScope);
     for (var file : listing.notInput().toList()) {
       String name = file.getKey();
       String log = ArchiveNames.logOf(name, source.lister, listing);
@@ -240,7 +247,7 @@ final class LogArchives {
         accounts.passOver(name, file.getValue());
       }
     }
-    ledger.noteBeginning(scope(onlyLogs));
+    accountedScope = scope(onlyLogs);
     return true;
   }
 

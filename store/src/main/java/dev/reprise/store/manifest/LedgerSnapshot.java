@@ -1,5 +1,7 @@
 package dev.reprise.store.manifest;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.StoredObject;
 import java.util.List;
@@ -13,12 +15,26 @@ import java.util.function.UnaryOperator;
  * @param questions about the files that wait for an answer
  * @param newMeansBatches false while the input keeps a {@code repeats=new} that it had below
  *     feature level 7, when that option was also the one for rotated logs
+ * @param uncompared the files that wait, and have yet to be compared with those of other names.
+ *     Like the next, it is stored from {@link Gate#ACCOUNTED_FILES} on
+ * @param accountedScope the files, if any, of which the ledger says whether they are older than the input
  */
 public record LedgerSnapshot(
     String share,
     List<Run> runs,
     List<Question> questions,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean newMeansBatches) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean newMeansBatches,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<String> uncompared,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String accountedScope) {
+  public LedgerSnapshot {
+    uncompared = uncompared == null ? List.of() : uncompared;
+  }
+
+  @Override
+  public List<String> uncompared() {
+    return requireNonNull(uncompared);
+  }
+
   /**
    * Asks whether a file's records are new, or a repeat of ones that were read under its name.
    *
@@ -33,7 +49,6 @@ public record LedgerSnapshot(
     return new LedgerSnapshot(
         share,
         runs.stream().map(run -> run.in(copy.apply(run.object()))).toList(),
-        questions,
-        newMeansBatches);
+        questions, newMeansBatches, uncompared, accountedScope);
   }
 }
