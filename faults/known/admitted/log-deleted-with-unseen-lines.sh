@@ -8,7 +8,7 @@ submit copy.jar --parallelism 1 --epoch 1s --in "in=in?follow=true&files=*.log&r
 within 40 has_lines 1 || broken "no output"
 run stop p; echo 2 >>in/a.log
 [ -z "${CONTROL:-}" ] || { mkdir in/_old; gzip <in/a.log >in/_old/previous; }
-rm in/a.log; echo 3 | arrive a.log; run resume p
+rm in/a.log; echo 3 | arrive b.log; run resume p
 settled() { has_lines 2 || complains; }
 within 40 settled || broken "nothing was read"
 complains && right "it stopped: $(field problem)"

@@ -103,7 +103,11 @@ public final class FileQuestions {
           (answer == Answer.NEW ? fresh : repeats).add(it.question.id());
         }
       }
-      checkOneIsRead(each.getValue().stream().map(Asked::question).filter(it -> repeats.contains(it.id())).toList());
+      checkOneIsRead(
+          each.getValue().stream()
+              .map(Asked::question)
+              .filter(it -> repeats.contains(it.id()))
+              .toList());
       if (!fresh.isEmpty() || !repeats.isEmpty()) {
         String url = FolderUrl.withoutLapsed(requireNonNull(commit.urls.get(each.getKey())));
         urls.put(each.getKey(), FolderUrl.withAnswered(url, fresh, repeats));
@@ -135,7 +139,8 @@ public final class FileQuestions {
       for (String at = file; at != null; at = originals.get(at)) {
         if (!chain.add(at)) {
           throw new IllegalArgumentException(
-              "%s and %s are copies of one another, and neither has been read: answer --new for one".formatted(at, originals.get(at)));
+              "%s and %s are copies of one another, and neither has been read: answer --new for one"
+                  .formatted(at, originals.get(at)));
         }
       }
     }

@@ -14,7 +14,8 @@ class FileQuestionsTest {
   @Test
   void copiesOfOneAnotherMayNotAllBeRepeats() {
     FileQuestions.checkOneIsRead(List.of(copy("b", "a"), copy("c", "b")));
-    assertThatThrownBy(() -> FileQuestions.checkOneIsRead(List.of(copy("a", "b"), copy("b", "a"), copy("c", "a"))))
+    assertThatThrownBy(() ->
+            FileQuestions.checkOneIsRead(List.of(copy("a", "b"), copy("b", "a"), copy("c", "a"))))
         .hasMessageContaining("--new for one");
   }
 }

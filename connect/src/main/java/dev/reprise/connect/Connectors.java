@@ -144,12 +144,13 @@ public final class Connectors {
     if (isFolder(url)) {
       FolderUrl folder = FolderUrl.parse(url);
       return new FolderSource(
-          Stores.open(folder.folder()),
-          folder.follow(),
-          FolderUrl.lost(url),
-          FolderUrl.files(url),
-          encoding,
-          FolderUrl.choices(url, this::format)).declared(FolderUrl.answers(url).feed());
+              Stores.open(folder.folder()),
+              folder.follow(),
+              FolderUrl.lost(url),
+              FolderUrl.files(url),
+              encoding,
+              FolderUrl.choices(url, this::format))
+          .declared(FolderUrl.answers(url).feed());
     }
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());

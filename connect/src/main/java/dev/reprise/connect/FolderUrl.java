@@ -1,7 +1,5 @@
 package dev.reprise.connect;
 
-import dev.reprise.connect.source.FileAnswers.Replaced;
-import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -9,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.reprise.connect.rolling.FileFormats;
 import dev.reprise.connect.source.FileAnswers;
 import dev.reprise.connect.source.FileAnswers.Feed;
+import dev.reprise.connect.source.FileAnswers.Replaced;
 import dev.reprise.connect.source.FileChoices;
 import dev.reprise.host.Durations;
 import dev.reprise.store.Store;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public record FolderUrl(String folder, boolean follow) {
   private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|[/{,])\\*\\*/");
   private static final Pattern STANDING_ANSWERS = Pattern.compile("[?&](replaced|copies|others)=");
- private static final int MOST_PIECES = 8;
+  private static final int MOST_PIECES = 8;
   private static final String PUT_BACK = "put-back";
   private static final String NEW = "new.";
   private static final String REPEAT = "repeat.";
@@ -162,10 +162,16 @@ public record FolderUrl(String folder, boolean follow) {
                 .map(it -> it.substring(answer.length()))
                 .collect(toSet());
     return new FileAnswers(
-        feed, questions.apply(NEW), questions.apply(REPEAT), takeFiles(options, PUT_BACK),
-   Replaced.valueOf(Objects.requireNonNullElse(options.take("replaced", "ask|grown|new", "ask, grown or new"), "ask").toUpperCase(Locale.ROOT)),
-   "new".equals(options.take("copies", "ask|new", "ask or new")),
-   takeOthers(options));
+        feed,
+        questions.apply(NEW),
+        questions.apply(REPEAT),
+        takeFiles(options, PUT_BACK),
+        Replaced.valueOf(
+            Objects.requireNonNullElse(
+                    options.take("replaced", "ask|grown|new", "ask, grown or new"), "ask")
+                .toUpperCase(Locale.ROOT)),
+        "new".equals(options.take("copies", "ask|new", "ask or new")),
+        takeOthers(options));
   }
 
   private static Predicate<String> takeOthers(Options options) {
@@ -210,7 +216,8 @@ public record FolderUrl(String folder, boolean follow) {
     List<PathMatcher> globs;
     try {
       globs =
-          withoutFolders(option, pattern).map(each -> FileSystems.getDefault().getPathMatcher("glob:" + each))
+          withoutFolders(option, pattern)
+              .map(each -> FileSystems.getDefault().getPathMatcher("glob:" + each))
               .toList();
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(

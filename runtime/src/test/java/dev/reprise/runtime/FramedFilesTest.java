@@ -131,8 +131,9 @@ class FramedFilesTest {
             it.read("in", Row.class, Format.csv()).untimed().map(Long.class, Row::n).writeTo("out");
     Path file = Files.writeString(in.resolve("a"), committed);
     String good = (committed.isEmpty() ? "n,text\n" : committed) + "1,b\n";
-    // Another file that starts with committed rows would ask.
-    String options = committed.contains("0,a") ? "&replaced=grown" : "";
+    // A header alone would wait for a row, and another file with committed rows would ask.
+    String options =
+        committed.isEmpty() ? "" : committed.contains("0,a") ? "&replaced=grown" : "&copies=new";
     try (var run = new LocalPipeline(copy, in + "?follow=true" + options).start(1)) {
       do {
         run.commit();

@@ -1,13 +1,13 @@
 package dev.reprise.s3;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.Unavailable;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -46,7 +46,10 @@ final class S3Errors {
     }
     // A reply that is cut off fails in its parser, and the SDK wraps a failed lookup twice.
     return Stream.iterate(e.getCause(), Objects::nonNull, Throwable::getCause)
-        .anyMatch(it -> it instanceof IOException || it instanceof RetryableException || it instanceof XMLStreamException);
+        .anyMatch(it ->
+            it instanceof IOException
+                || it instanceof RetryableException
+                || it instanceof XMLStreamException);
   }
 
   static String errorCode(S3Exception e) {

@@ -12,6 +12,7 @@ class S3ErrorsTest {
   void aFailedLookupMayPassHoweverItIsWrapped() {
     var lookup = SdkClientException.create("no endpoint", new UnknownHostException("s3"));
     var failure = SdkClientException.create("unable to execute", lookup);
-    assertThat(S3Errors.explain("a", S3Url.parse("s3://b"), failure)).isInstanceOf(Unavailable.class);
+    assertThat(S3Errors.explain("a", S3Url.parse("s3://b"), failure))
+        .isInstanceOf(Unavailable.class);
   }
 }

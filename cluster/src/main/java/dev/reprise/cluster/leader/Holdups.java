@@ -24,8 +24,12 @@ record Holdups(Plan plan, List<OperatorGauge> gauges) {
     for (OperatorGauge gauge : gauges) {
       if (gauge.stuckMillis() > STUCK_MILLIS) {
         String held = plan.isSource(gauge.operator()) ? gauge.held() : null;
-        return "%s has been on one batch for %d s: %s".formatted(gauge.operator(), gauge.stuckMillis() / 1_000,
-          Objects.requireNonNullElse(held, "its code may loop or block, or wait for the store"));
+        return "%s has been on one batch for %d s: %s"
+            .formatted(
+                gauge.operator(),
+                gauge.stuckMillis() / 1_000,
+                Objects.requireNonNullElse(
+                    held, "its code may loop or block, or wait for the store"));
       }
     }
     return !late.isEmpty() && overdueMillis > OVERDUE_MILLIS

@@ -293,7 +293,8 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** 0 if none was noted. */
- public long beginning(String pattern) throws IOException { return number(key('b', "", pattern));
+  public long beginning(String pattern) throws IOException {
+    return number(key('b', "", pattern));
   }
 
   public void noteTrace(String name, Trace trace) {
@@ -368,10 +369,16 @@ public final class Ledger implements AutoCloseable {
 
   /** Ends an epoch. The result completes once the rows so far are durable. */
   public CompletableFuture<LedgerSnapshot> snapshot(
-      long epoch, List<Question> questions, boolean newMeansBatches, List<String> uncompared, @Nullable String accountedScope) {
+      long epoch,
+      List<Question> questions,
+      boolean newMeansBatches,
+      List<String> uncompared,
+      @Nullable String accountedScope) {
     return requireNonNull(state)
         .snapshot(epoch)
-        .thenApply(runs -> new LedgerSnapshot(shareId, runs, questions, newMeansBatches, uncompared, accountedScope));
+        .thenApply(runs ->
+            new LedgerSnapshot(
+                shareId, runs, questions, newMeansBatches, uncompared, accountedScope));
   }
 
   private static byte[] key(char kind, Object detail, String name) {

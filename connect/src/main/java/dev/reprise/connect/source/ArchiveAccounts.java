@@ -46,7 +46,8 @@ final class ArchiveAccounts {
     note(file, Verdict.PASSED_OVER);
     if (!ArchiveNames.isCompressed(name)) {
       try {
-        ledger.noteBearer(file.length() + " #" + new ArchiveScan(source, name).head(), file.id().key());
+        ledger.noteBearer(
+            file.length() + " #" + new ArchiveScan(source, name).head(), file.id().key());
       } catch (NoSuchFileException _) {
         // What it has become is known by its time.
       }

@@ -1,6 +1,5 @@
 package dev.reprise.connect.source;
 
-import java.util.List;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.InputCompression;
 import java.io.BufferedInputStream;
@@ -12,10 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +110,7 @@ final class ArchiveScan {
       }
       for (int at = 0; at < got && length + at < HEAD_BYTES; at++) {
         binary |= piece[at] >= 0 && piece[at] < '\t';
- head.update(piece[at]);
+        head.update(piece[at]);
       }
       crc.update(piece, 0, got);
       length += got;

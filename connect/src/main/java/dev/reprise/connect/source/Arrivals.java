@@ -1,18 +1,15 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.connect.ledger.Ledger.Trace;
-import dev.reprise.connect.source.FileAnswers.Replaced;
-import java.util.function.Predicate;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.Ledger.Trace;
 import dev.reprise.connect.source.FileAnswers.Feed;
+import dev.reprise.connect.source.FileAnswers.Replaced;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.LedgerSnapshot.Question;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,9 +27,9 @@ import org.slf4j.LoggerFactory;
  * Decides where to start each file that comes to one task's names.
  *
  * <p>A file that has the id of the last under its name is read on. One that provably differs from
- * everything ever read under its name, and from every listed file, is new. Any other waits, and asks
- * whether it is new or a repeat. While it waits it is a partition of which nothing has been read,
- * so it holds the watermark, and its deletion stops the input. No timeout answers a question.
+ * everything ever read under its name, and from every listed file, is new. Any other waits, and
+ * asks whether it is new or a repeat. While it waits it is a partition of which nothing has been
+ * read, so it holds the watermark, and its deletion stops the input. No timeout answers a question.
  */
 final class Arrivals {
   private static final Logger LOG = LoggerFactory.getLogger(Arrivals.class);
@@ -46,8 +44,8 @@ final class Arrivals {
   static final String COPY = "may be a renamed or repeated copy of ";
 
   private static final String DISPLACING =
-      "has taken the name of a file that was read, which it may be an edit of, or which may have had"
-          + " more lines where it went. A repeat passes over as many lines as were read";
+      "has taken the name of a file that was read, which it may be an edit of, or which may have"
+          + " had more lines where it went. A repeat passes over as many lines as were read";
 
   /** So much of a question's id stands for the file's arrival, and the rest for its bytes. */
   private static final int ARRIVAL_DIGITS = 16;
@@ -67,9 +65,9 @@ final class Arrivals {
     boolean owesNothing;
 
     /** Whether it was found to be no copy, before this attempt. */
- boolean compared;
+    boolean compared;
 
- /** Whether it has no records, and can only be new or ask once it has. */
+    /** Whether it has no records, and can only be new or ask once it has. */
     boolean awaitsRecords;
 
     /** Whether it may be the very file that left, and so asks even if repeats are new. */
@@ -100,10 +98,9 @@ final class Arrivals {
   private final Predicate<String> wasCompared;
 
   private final EqualFiles equalFiles;
-  
+
   /** The task's names that are new in the listing that is being judged. */
   Set<String> arriving = Set.of();
-
 
   /** The files that were there at submission, if the input has yet to commit. */
   private final Set<String> planned;
@@ -112,10 +109,13 @@ final class Arrivals {
       FolderSource source,
       FolderSource.Following means,
       FileAnswers answers,
-      List<Question> committed, long namelessUntil, Set<String> planned, Predicate<String> wasCompared) {
- this.wasCompared = wasCompared;
+      List<Question> committed,
+      long namelessUntil,
+      Set<String> planned,
+      Predicate<String> wasCompared) {
+    this.wasCompared = wasCompared;
     this.equalFiles = new EqualFiles(source);
-    
+
     this.planned = planned;
     this.namelessUntil = namelessUntil;
     this.source = source;
@@ -135,21 +135,27 @@ final class Arrivals {
     Ledger.Use use = ledger.use(file.name);
     Question asked = committed.get(file.name);
     if (use.departures() == 0
-        && (!asksOfCopies() || wasCompared.test(file.name)) && asked == null
+        && (!asksOfCopies() || wasCompared.test(file.name))
+        && asked == null
         && ledger.digests(file.name).isEmpty()
         && !mayBeNameless(file.read.traits().modifiedMillis(), use)) {
       return;
     }
     var held = new Waiting();
     held.question = asked;
- held.compared = asked == null && wasCompared.test(file.name);
+    held.compared = asked == null && wasCompared.test(file.name);
     held.inPlace = asked != null && asked.reason().equals(IN_PLACE);
     held.owesNothing =
         file.read.all()
             || (asked != null
                 && asked.shared() == asked.length()
                 && answers.repeats().contains(asked.id()));
-    held.awaitsRecords = file.read.all() && asked == null && canOnlyBeCopy(use) && !source.remote && ledger.digests(file.name).isEmpty();
+    held.awaitsRecords =
+        file.read.all()
+            && asked == null
+            && canOnlyBeCopy(use)
+            && !source.remote
+            && ledger.digests(file.name).isEmpty();
     file.read = file.read.withAll(held.owesNothing);
     waiting.put(file.name, held);
   }
@@ -168,7 +174,9 @@ final class Arrivals {
     if (file == null) {
       return null;
     }
-    return (file.listed == null && !file.awaitsRecords) || file.question != null ? Status.WAITING : Status.CAUGHT_UP;
+    return (file.listed == null && !file.awaitsRecords) || file.question != null
+        ? Status.WAITING
+        : Status.CAUGHT_UP;
   }
 
   boolean awaitsRecords(String name) {
@@ -199,7 +207,8 @@ final class Arrivals {
 
   /** Between file systems and on S3 a rename is a copy and a deletion, any time apart. */
   boolean asksOfCopies() {
-    return !answers.copiesAreNew() && (answers.feed() == Feed.UNDECLARED || answers.feed() == Feed.LOGS);
+    return !answers.copiesAreNew()
+        && (answers.feed() == Feed.UNDECLARED || answers.feed() == Feed.LOGS);
   }
 
   boolean areLogs() {
@@ -223,7 +232,7 @@ final class Arrivals {
   /** Records a file that has gone. */
   void left(String name, ReadSoFar read, long lines) throws IOException {
     waiting.remove(name);
-    
+
     ledger.left(
         name, read.offset() == 0 ? null : read.generation(lines, source.gaveRecords(lines)));
   }
@@ -249,7 +258,7 @@ final class Arrivals {
     var unjudged = new Waiting();
     unjudged.question = before == null ? null : before.question; // In case the file can't be read.
     unjudged.inPlace = before != null && before.inPlace;
- unjudged.compared = before != null && before.compared;
+    unjudged.compared = before != null && before.compared;
     waiting.put(name, unjudged);
     FileScan scan = before == null ? null : grownScan(before, entry);
     Ledger.Use use = ledger.use(name);
@@ -278,14 +287,18 @@ final class Arrivals {
     } else if (likeness.provesNew() && mayBeEditOf(use.last(), name)) {
       start = startOfDisplacing(scan, use, file);
     } else {
-      start = likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
+      start =
+          likeness.provesNew() && !mayBeNameless(entry.modifiedMillis(), use)
               ? NEW
               : startOf(scan, entry, likeness, use, file);
     }
-    if (NEW.equals(start) && asksOfCopies() && !calledNew.contains(arrival(name, use)) && !unjudged.compared) {
+    if (NEW.equals(start)
+        && asksOfCopies()
+        && !calledNew.contains(arrival(name, use))
+        && !unjudged.compared) {
       start = startOfCopy(scan, listing, use, before == null ? null : before.question, file);
     }
-    
+
     if (start == null) {
       waiting.put(name, file);
       if (file.question != null && (before == null || before.question == null)) {
@@ -345,15 +358,19 @@ final class Arrivals {
       return last;
     }
     if (!answers.comparesSuccessors()
-        || (answers.feed() == Feed.LOGS && Objects.requireNonNullElse(ledger.traceOf(scan.name), Trace.FOUND) == Trace.FOUND)) {
+        || (answers.feed() == Feed.LOGS
+            && Objects.requireNonNullElse(ledger.traceOf(scan.name), Trace.FOUND) == Trace.FOUND)) {
       return NEW;
     }
     // Release 0.1.0 took no checksum of what it read, so nothing shows that a file extends that.
-    if (answers.replaced() == Replaced.GROWN && last != null && last.equals(extended) && entry.length() > last.length()
+    if (answers.replaced() == Replaced.GROWN
+        && last != null
+        && last.equals(extended)
+        && entry.length() > last.length()
         && !likeness.mayBePart()
         && ReadSoFar.of(last).from() == 0
         && !seen.readSuccessorOf(scan.name, ReadSoFar.of(last))) {
-      
+
       return last;
     }
     if (extended == null && !scan.hasRecords()) {
@@ -364,7 +381,9 @@ final class Arrivals {
   }
 
   private boolean mayBeEditOf(@Nullable FileGeneration last, String name) throws IOException {
-    return last != null && answers.replaced() == Replaced.ASK && answers.comparesSuccessors()
+    return last != null
+        && answers.replaced() == Replaced.ASK
+        && answers.comparesSuccessors()
         && ledger.traceOf(name) == Trace.DISPLACED;
   }
 
@@ -380,8 +399,8 @@ final class Arrivals {
   }
 
   /**
-   * Where to start a file that is new to its name. Once it has been listed beside one that it may be
-   * a copy of, it asks whatever becomes of that, unless both go on in different ways.
+   * Where to start a file that is new to its name. Once it has been listed beside one that it may
+   * be a copy of, it asks whatever becomes of that, unless both go on in different ways.
    */
   private @Nullable FileGeneration startOfCopy(
       FileScan scan, FolderListing listing, Ledger.Use use, @Nullable Question asked, Waiting file)
@@ -400,9 +419,14 @@ final class Arrivals {
     } else {
       EqualFiles.Original found = equalFiles.originalOf(scan, listing, mayBeRead);
       original = found == null ? null : found.name();
-      shared = found == null ? 0 : source.isText() ? scan.endOfLines(Long.MAX_VALUE, found.shared()) : found.shared();
+      shared =
+          found == null
+              ? 0
+              : source.isText() ? scan.endOfLines(Long.MAX_VALUE, found.shared()) : found.shared();
     }
-    if (original != null && scan.hasRecords() && !(stands && shared <= Objects.requireNonNull(asked).shared())) {
+    if (original != null
+        && scan.hasRecords()
+        && !(stands && shared <= Objects.requireNonNull(asked).shared())) {
       return askOfStart(questionOfStart(scan, shared, use, COPY + original), scan, file);
     }
     return asked != null && stands && (original != null || !hasPartedFrom(asked, listing))
@@ -430,7 +454,8 @@ final class Arrivals {
     return shared >= asked.shared() && shared < Math.min(own.length(), other.length());
   }
 
-  private static Question questionOfStart(FileScan scan, long shared, Ledger.Use use, String reason) {
+  private static Question questionOfStart(
+      FileScan scan, long shared, Ledger.Use use, String reason) {
     String id = arrival(scan.name, use) + HexFormat.of().toHexDigits(Long.hashCode(shared));
     return new Question(scan.name, scan.length(), shared, id, reason);
   }
@@ -546,7 +571,10 @@ final class Arrivals {
   }
 
   List<String> uncompared() {
-    return waiting.entrySet().stream().filter(it -> !it.getValue().compared && it.getValue().question == null).map(Map.Entry::getKey).toList();
+    return waiting.entrySet().stream()
+        .filter(it -> !it.getValue().compared && it.getValue().question == null)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   List<Question> questions() {
@@ -572,12 +600,15 @@ final class Arrivals {
                   answers.feed() == Feed.BATCHES
                       ? ". If files are only ever appended to, give the input repeats=rotated"
                       : "";
-              case DISPLACING -> ". If such files are always new, add replaced=new to the input's options";
+              case DISPLACING ->
+                  ". If such files are always new, add replaced=new to the input's options";
               default ->
                   isAboutACopy(first)
-                      ? ". If such files are always new, add copies=new, or for whole batches repeats=new, to the input's options"
-                      : ". If such files are always new, add replaced=new, or for whole batches repeats=new, to the input's options. If they are always longer copies, add replaced=grown";
+                      ? ". If such files are always new, add copies=new, or for whole batches"
+                          + " repeats=new, to the input's options"
+                      : ". If such files are always new, add replaced=new, or for whole batches"
+                          + " repeats=new, to the input's options. If they are always longer"
+                          + " copies, add replaced=grown";
             });
   }
-
 }

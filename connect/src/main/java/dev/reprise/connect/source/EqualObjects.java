@@ -31,7 +31,8 @@ final class EqualObjects {
   private final Map<Long, Map<FileEnd, List<Listed>>> byEnd = new HashMap<>();
 
   /** The name of another object that has just this one's bytes, or null. */
-  @Nullable String originalOf(String name, FolderListing listing, FolderSource source, EqualFiles.Filter candidates)
+  @Nullable String originalOf(
+      String name, FolderListing listing, FolderSource source, EqualFiles.Filter candidates)
       throws IOException {
     var own = new Listed(name, requireNonNull(listing.inputs.get(name)));
     lock.lock();
@@ -44,11 +45,15 @@ final class EqualObjects {
       for (Listed other : alike) {
         if (own.entry.version().isKnown()
             && own.entry.version().equals(other.entry.version())
-            && !other.equals(own) && candidates.admits(other.name)) {
+            && !other.equals(own)
+            && candidates.admits(other.name)) {
           return other.name;
         }
       }
-      for (Listed other : endingLike(own, alike, source)) { if (!other.equals(own) && candidates.admits(other.name) && haveSameBytes(own, other, source)) {
+      for (Listed other : endingLike(own, alike, source)) {
+        if (!other.equals(own)
+            && candidates.admits(other.name)
+            && haveSameBytes(own, other, source)) {
           return other.name;
         }
       }
@@ -76,7 +81,9 @@ final class EqualObjects {
       }
       readEnds(was.end().isKnown() ? later : List.of(), source);
       for (Listed other : later) {
-        if (was.end().isKnown() && was.end().equals(ends.get(other)) && gone.startsFile(source.folder, other.name)) {
+        if (was.end().isKnown()
+            && was.end().equals(ends.get(other))
+            && gone.startsFile(source.folder, other.name)) {
           return other.name;
         }
       }
@@ -110,7 +117,7 @@ final class EqualObjects {
       throws IOException {
     if (!byEnd.containsKey(own.entry.length())) {
       readEnds(alike, source);
-byEnd.put(
+      byEnd.put(
           own.entry.length(),
           alike.stream().collect(groupingBy(it -> requireNonNull(ends.get(it)))));
     }

@@ -1,10 +1,10 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.store.manifest.LedgerSnapshot.Question;
-import org.jspecify.annotations.Nullable;
 import dev.reprise.store.manifest.Gate;
-import java.util.function.Predicate;
+import dev.reprise.store.manifest.LedgerSnapshot.Question;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an input's owner has said of the followed files that could be new or a repeat.
@@ -15,8 +15,14 @@ import java.util.Set;
  * @param copiesAreNew {@code copies=new}: a file is new though another name has its bytes
  * @param others {@code others=GLOB}: the files that are not input, and were never logs of it
  */
-public record FileAnswers(Feed feed, Set<String> fresh, Set<String> repeats, Set<String> putBack,
-  Replaced replaced, boolean copiesAreNew, Predicate<String> others) {
+public record FileAnswers(
+    Feed feed,
+    Set<String> fresh,
+    Set<String> repeats,
+    Set<String> putBack,
+    Replaced replaced,
+    boolean copiesAreNew,
+    Predicate<String> others) {
   /** What the option {@code replaced} says of another file under a name that was read. */
   public enum Replaced {
     ASK,
@@ -24,7 +30,6 @@ public record FileAnswers(Feed feed, Set<String> fresh, Set<String> repeats, Set
     GROWN,
     NEW
   }
-
 
   /** What the option {@code repeats} declares. */
   public enum Feed {
@@ -40,7 +45,9 @@ public record FileAnswers(Feed feed, Set<String> fresh, Set<String> repeats, Set
 
   /** The other file of which a question asks whether its own is a copy, or null. */
   public static @Nullable String originalIn(Question question) {
-    return Arrivals.isAboutACopy(question) ? question.reason().substring(Arrivals.COPY.length()) : null;
+    return Arrivals.isAboutACopy(question)
+        ? question.reason().substring(Arrivals.COPY.length())
+        : null;
   }
 
   /** Whether files come once, so that another which takes a name is no edit of the last. */
@@ -61,12 +68,19 @@ public record FileAnswers(Feed feed, Set<String> fresh, Set<String> repeats, Set
   FileAnswers atLevel(int level, boolean remote) {
     return Gate.ACCOUNTED_FILES.isOpenAt(level)
         ? this
-        : new FileAnswers(feed, fresh, repeats, putBack,
-            feed == Feed.UNDECLARED ? Replaced.GROWN : Replaced.NEW, !remote || feed != Feed.UNDECLARED, others);
+        : new FileAnswers(
+            feed,
+            fresh,
+            repeats,
+            putBack,
+            feed == Feed.UNDECLARED ? Replaced.GROWN : Replaced.NEW,
+            !remote || feed != Feed.UNDECLARED,
+            others);
   }
 
   /** Whether a file that takes another's name is judged by its bytes. */
   boolean comparesSuccessors() {
-    return replaced == Replaced.GROWN || (replaced == Replaced.ASK && (feed == Feed.UNDECLARED || feed == Feed.LOGS));
+    return replaced == Replaced.GROWN
+        || (replaced == Replaced.ASK && (feed == Feed.UNDECLARED || feed == Feed.LOGS));
   }
 }

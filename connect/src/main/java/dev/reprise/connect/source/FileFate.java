@@ -1,6 +1,5 @@
 package dev.reprise.connect.source;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.source.FolderListing.Entry;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,13 @@ final class FileFate {
 
   static String succeededTooSoon(FileAnswers answers) {
     return "was replaced before all of it had been read (if by a copy of itself, %s until that has been read)"
-        .formatted(answers.comparesSuccessors() ? "add replaced=grown" : answers.feed() == FileAnswers.Feed.BATCHES || answers.feed() == FileAnswers.Feed.EITHER ? "leave out repeats=new" : "leave out repeats= and replaced=");
+        .formatted(
+            answers.comparesSuccessors()
+                ? "add replaced=grown"
+                : answers.feed() == FileAnswers.Feed.BATCHES
+                        || answers.feed() == FileAnswers.Feed.EITHER
+                    ? "leave out repeats=new"
+                    : "leave out repeats= and replaced=");
   }
 
   static IOException renamed(FolderSource source, String name, String other) {
@@ -99,8 +105,10 @@ final class FileFate {
       source.goOnWithout(file.name, "was cut or replaced before any of its records had been read");
     }
     boolean intact = now != null && isIntact(now);
-    
-    if (now != null && now.length() > file.read.offset() && !file.waitsWithNothingNewAt(now.length())
+
+    if (now != null
+        && now.length() > file.read.offset()
+        && !file.waitsWithNothingNewAt(now.length())
         && (intact || !file.watch.isOnlyAppendedTo() || !file.watch.asksOfSuccessors())) {
       file.owe();
     }
@@ -114,7 +122,9 @@ final class FileFate {
         if (file.watch.isOnlyAppendedTo() && file.watch.asksOfSuccessors() && file.read.all()) {
           return false; // A log that was truncated in place asks once it has lines again.
         }
-        file.noteChanged(); throw file.changed(); }
+        file.noteChanged();
+        throw file.changed();
+      }
       if (now == null && !file.read.all()) {
         if (succeeded) {
           source.goOnWithout(file.name, file.watch.succeededTooSoon());
@@ -142,7 +152,8 @@ final class FileFate {
         || !file.read.startsFile(source.folder, other)) {
       file.owe();
       throw renamedAway(source, file.name, other);
-    } else if (now != null && !intact && !file.watch.asksOfSuccessors()) { file.noteChanged();
+    } else if (now != null && !intact && !file.watch.asksOfSuccessors()) {
+      file.noteChanged();
       throw file.changed();
     }
     return intact;

@@ -1,6 +1,5 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.formats.InputCompression;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +9,7 @@ import dev.reprise.connect.ledger.Trail;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.SourceLines;
+import dev.reprise.formats.InputCompression;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.reprise.connect.source;
 
-import java.nio.file.NoSuchFileException;
-import java.io.IOException;
 import dev.reprise.connect.ledger.FileEnd;
 import dev.reprise.connect.ledger.Trail;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -89,7 +89,9 @@ record FileTraits(
       throws IOException {
     try {
       return end.isKnown()
-          && (source.remote ? now.version().isKnown() && !now.version().equals(id) : now.length() > length)
+          && (source.remote
+              ? now.version().isKnown() && !now.version().equals(id)
+              : now.length() > length)
           && !end.isMissingFrom(source.folder, name);
     } catch (NoSuchFileException _) {
       return false;

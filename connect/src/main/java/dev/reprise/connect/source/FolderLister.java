@@ -1,14 +1,12 @@
 package dev.reprise.connect.source;
 
-import static java.util.function.Predicate.not;
-import java.util.Optional;
-import java.util.HashMap;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import dev.reprise.connect.source.FolderListing.Directory;
 import dev.reprise.connect.source.FolderListing.Entry;
@@ -24,11 +22,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class FolderLister {
   private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
   private static final int MOST_TRIES = 5;
- private static final String ATTRIBUTES =
+  private static final String ATTRIBUTES =
       "unix:ino,size,lastModifiedTime,isDirectory,isRegularFile,isSymbolicLink,";
 
   private final Store folder;

@@ -24,7 +24,6 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -102,7 +101,7 @@ public final class FolderSource implements Source {
   private byte[] buffer = new byte[0];
 
   private int unfinished;
- private boolean hasLogs;
+  private boolean hasLogs;
 
   final FileChoices choices;
   List<String> expected = List.of();
@@ -181,7 +180,7 @@ public final class FolderSource implements Source {
   @Override
   public List<Partition> plan() throws IOException {
     FolderListing listing = follow ? lister.list(false, Set.of()) : lister.listWhole();
- if (!remote && listing.directory == null) {
+    if (!remote && listing.directory == null) {
       refuseIfNoFolder();
     }
     if (!listing.unusable.isEmpty()) {

@@ -1,8 +1,5 @@
 package dev.reprise.connect.source;
 
-import java.util.Optional;
-import dev.reprise.connect.ledger.Ledger.Trace;
-import dev.reprise.connect.source.FileAnswers.Replaced;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source;
@@ -10,10 +7,12 @@ import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.connect.ledger.FileEnd;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.Ledger.Trace;
 import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.connect.ledger.Share;
 import dev.reprise.connect.ledger.Trail;
 import dev.reprise.connect.source.FileAnswers.Feed;
+import dev.reprise.connect.source.FileAnswers.Replaced;
 import dev.reprise.connect.source.FolderListing.Directory;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.Parallel;
@@ -31,6 +30,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -67,8 +67,8 @@ final class FolderWatch {
   private final RecentlyDeleted deleted;
   private final RotatedLogs rotated;
   private final @Nullable LogArchives archives;
- private final @Nullable RenamedBatches renamedBatches;
- private final boolean keepsAccounts;
+  private final @Nullable RenamedBatches renamedBatches;
+  private final boolean keepsAccounts;
   private final GrownElsewhere grown;
   private final FormerNames formerNames;
   final Map<String, FollowedFile> open = new TreeMap<>();
@@ -103,7 +103,7 @@ final class FolderWatch {
 
   private boolean started;
   private boolean away;
- private boolean hasGrownInPlace;
+  private boolean hasGrownInPlace;
   private boolean admitted = true;
   private long round;
 
@@ -131,7 +131,9 @@ final class FolderWatch {
     this.newMeansBatches =
         Gate.DECLARED_FEEDS.isOpenAt(means.level())
             && (!saysNew
-                || means.answers().replaced() == Replaced.NEW || ReadInFolder.isBeforeFirstEpoch(restored) || restored.stream()
+                || means.answers().replaced() == Replaced.NEW
+                || ReadInFolder.isBeforeFirstEpoch(restored)
+                || restored.stream()
                     .map(TaskSnapshot::ledger)
                     .anyMatch(it -> it != null && it.newMeansBatches()));
     FileAnswers given = means.answers().atLevel(means.level(), source.remote);
@@ -142,13 +144,29 @@ final class FolderWatch {
     List<FileRead> left = restored.stream().flatMap(task -> task.deleted().stream()).toList();
     this.deleted = new RecentlyDeleted(owns, left);
     var asked = restored.stream().flatMap(task -> task.questions().stream()).toList();
-    Set<String> planned = ReadInFolder.isBeforeFirstEpoch(restored) ? positions.stream().map(FileRead::name).collect(Collectors.toSet()) : Set.of();
-    Set<String> uncompared = restored.stream().flatMap(task -> Stream.ofNullable(task.ledger())).flatMap(it -> it.uncompared().stream()).collect(Collectors.toSet());
-    this.arrivals = new Arrivals(source, means, answers, asked, deleted.namelessUntil(), planned,
-       name -> keepsAccounts && !planned.contains(name) && !uncompared.contains(name));
+    Set<String> planned =
+        ReadInFolder.isBeforeFirstEpoch(restored)
+            ? positions.stream().map(FileRead::name).collect(Collectors.toSet())
+            : Set.of();
+    Set<String> uncompared =
+        restored.stream()
+            .flatMap(task -> Stream.ofNullable(task.ledger()))
+            .flatMap(it -> it.uncompared().stream())
+            .collect(Collectors.toSet());
+    this.arrivals =
+        new Arrivals(
+            source,
+            means,
+            answers,
+            asked,
+            deleted.namelessUntil(),
+            planned,
+            name -> keepsAccounts && !planned.contains(name) && !uncompared.contains(name));
     boolean areLogs = arrivals.areLogs() && Gate.DECLARED_FEEDS.isOpenAt(means.level());
     this.rotated = new RotatedLogs(source, means, deleted, areLogs, gone::add);
-    boolean hasArchives = !source.remote && (keepsAccounts ? answers.feed() != Feed.BATCHES : areLogs && isOnlyAppendedTo());
+    boolean hasArchives =
+        !source.remote
+            && (keepsAccounts ? answers.feed() != Feed.BATCHES : areLogs && isOnlyAppendedTo());
     this.archives = hasArchives ? new LogArchives(source, means, owns, arrivals, restored) : null;
     if (archives != null) {
       source.lister.notesHidden = archives::watches;
@@ -171,8 +189,10 @@ final class FolderWatch {
         }
       }
     }
-    Set<String> asking = asked.stream().map(LedgerSnapshot.Question::file).collect(Collectors.toSet());
-    for (FileRead file : positions) { formerNames.restore(file);
+    Set<String> asking =
+        asked.stream().map(LedgerSnapshot.Question::file).collect(Collectors.toSet());
+    for (FileRead file : positions) {
+      formerNames.restore(file);
       if (asking.contains(file.name())) {
         formerNames.agreeTo(file); // Or a hard link would be read in its place.
       }
@@ -367,8 +387,24 @@ final class FolderWatch {
         throw new IOException(notice);
       }
     } else {
-      List<FileRead> committed = started ? List.of() : Stream.concat(deleted.files(), open.values().stream().map(it -> new FileRead(it.name, it.read.offset(), it.read.cursor().note(), it.linesRead, 0))).toList();
-      try { compare(); } catch (IOException e) { seen.await(); // So that the failure does not outrun the note of its cause.
+      List<FileRead> committed =
+          started
+              ? List.of()
+              : Stream.concat(
+                      deleted.files(),
+                      open.values().stream()
+                          .map(it ->
+                              new FileRead(
+                                  it.name,
+                                  it.read.offset(),
+                                  it.read.cursor().note(),
+                                  it.linesRead,
+                                  0)))
+                  .toList();
+      try {
+        compare();
+      } catch (IOException e) {
+        seen.await(); // So that the failure does not outrun the note of its cause.
         throw archives == null || started ? e : archives.explain(e, listing, committed.stream());
       }
     }
@@ -381,12 +417,14 @@ final class FolderWatch {
 
   private boolean seeksAnyAtFirst() {
     return seen.expectsAny(owns)
-        || archives != null || deleted.files().anyMatch(it -> open.containsKey(RotatedName.logOf(it.name())));
+        || archives != null
+        || deleted.files().anyMatch(it -> open.containsKey(RotatedName.logOf(it.name())));
   }
 
   private boolean anyHasLeft(FolderListing made) throws IOException {
     for (FollowedFile file : open.values()) {
-      if (hasLeft(file, made) || (!source.remote && (file.hasSuccessorIn(made) || file.isShorterIn(made)))) {
+      if (hasLeft(file, made)
+          || (!source.remote && (file.hasSuccessorIn(made) || file.isShorterIn(made)))) {
         return true;
       }
     }
@@ -449,16 +487,17 @@ final class FolderWatch {
         .sorted(Comparator.comparingLong(it -> it.getValue().entry.modifiedMillis()))
         .forEach(it -> deleted.left(it.getKey()));
     long now = System.currentTimeMillis();
-    
+
     rotated.judge(listing);
-  for (FollowedFile file : List.copyOf(open.values())) {
+    for (FollowedFile file : List.copyOf(open.values())) {
       if (handOverIfRotated(file, now)) {
         continue;
       }
       noteIfMovedWhileEmpty(file, now);
       if (!waitsFor(file.name) && !stays(file, recent)) {
-        boolean inPlace = file.showsOverwritingIn(listing) || file.isTouchedBatchIn(listing); retire(file, now);
-        
+        boolean inPlace = file.showsOverwritingIn(listing) || file.isTouchedBatchIn(listing);
+        retire(file, now);
+
         if (renamedBatches != null && file.gaveRecords()) {
           renamedBatches.left(file.name, file.read, listing);
         }
@@ -470,7 +509,12 @@ final class FolderWatch {
 
     if (!started) {
       rotated.adoptUndone(owns, listing);
-      new OwedFiles(source, listing, open, name -> gone.contains(name) || arrivals.questionOf(name) != null).check(seen, owns, answers, copiesMayBeBatches());
+      new OwedFiles(
+              source,
+              listing,
+              open,
+              name -> gone.contains(name) || arrivals.questionOf(name) != null)
+          .check(seen, owns, answers, copiesMayBeBatches());
     }
     if (archives != null) {
       archives.check(listing, deleted.files());
@@ -553,14 +597,22 @@ final class FolderWatch {
     }
     if (now == null || !now.equals(file.listed) || rewritten) {
       // Whoever renames by copying has both names for a moment.
-      long after = source.remote || arrivals.asksOfCopies() ? Math.min(file.listedInRound, settledRound()) : file.listedInRound;
+      long after =
+          source.remote || arrivals.asksOfCopies()
+              ? Math.min(file.listedInRound, settledRound())
+              : file.listedInRound;
       Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
       if (!new FileFate(file, listing, suspectsCopiesOf(file) ? recent : List.of(), cameSince)
           .stays(seen, arrivals.questionOf(file.name))) {
         return false;
       }
-      hasGrownInPlace |= answers.feed() == Feed.EITHER && !source.remote && file.gaveRecords() && requireNonNull(now).length() > file.read.traits().length();
-      file.listed = now; FileId version = requireNonNull(now).version().isKnown() ? now.version() : file.id();
+      hasGrownInPlace |=
+          answers.feed() == Feed.EITHER
+              && !source.remote
+              && file.gaveRecords()
+              && requireNonNull(now).length() > file.read.traits().length();
+      file.listed = now;
+      FileId version = requireNonNull(now).version().isKnown() ? now.version() : file.id();
       FileTraits was = file.read.traits();
       Entry batch =
           rewritten && file.holdsBatch()
@@ -659,7 +711,8 @@ final class FolderWatch {
                 : names.stream().map(it -> entry(it).id()).toList())
             .iterator();
     arrivals.arriving = Set.copyOf(names);
-    for (String name : names) { try {
+    for (String name : names) {
+      try {
         admit(name, entry(name), ids.next(), found);
       } catch (NoSuchFileException _) {
         arrivals.drop(name); // It has gone since it was listed.
@@ -670,18 +723,26 @@ final class FolderWatch {
     if (renamedBatches != null) {
       renamedBatches.addNotices(listing, notices);
     }
-    seek(); source.forgetLost(); // All that was missing has been judged by now.
+    seek();
+    source.forgetLost(); // All that was missing has been judged by now.
     formerNames.settle(listing);
     grown.look(listing, deleted.files());
     found.addAll(rotated.takeBegun());
     grown.addNotices(listing, notices);
     if (hasGrownInPlace && keepsAccounts) {
-      notices.put("", "the input %s has had repeats=new since release 0.6.0, so a file that grew in place was read on, though it may have been overwritten with a longer batch. Give it repeats=rotated if its files are logs, or add replaced=new if they are batches".formatted(source.folder.url()));
+      notices.put(
+          "",
+          "the input %s has had repeats=new since release 0.6.0, so a file that grew in place was read on, though it may have been overwritten with a longer batch. Give it repeats=rotated if its files are logs, or add replaced=new if they are batches"
+              .formatted(source.folder.url()));
     }
     List<String> all = new ArrayList<>(notices.values());
     Stream.ofNullable(arrivals.firstQuestion()).forEach(all::addFirst);
     Optional.ofNullable(archives).flatMap(LogArchives::notice).ifPresent(all::add);
-    notice = all.isEmpty() ? null : all.getFirst() + (all.size() == 1 ? "" : " (and %d more to come)".formatted(all.size() - 1));
+    notice =
+        all.isEmpty()
+            ? null
+            : all.getFirst()
+                + (all.size() == 1 ? "" : " (and %d more to come)".formatted(all.size() - 1));
     return found;
   }
 
@@ -800,7 +861,14 @@ final class FolderWatch {
   }
 
   CompletableFuture<LedgerSnapshot> snapshotLedger(long epoch) {
-    return means.ledger().snapshot(epoch, arrivals.questions(), newMeansBatches, keepsAccounts ? arrivals.uncompared() : List.of(), keepsAccounts && archives != null ? archives.accountedScope : null);
+    return means
+        .ledger()
+        .snapshot(
+            epoch,
+            arrivals.questions(),
+            newMeansBatches,
+            keepsAccounts ? arrivals.uncompared() : List.of(),
+            keepsAccounts && archives != null ? archives.accountedScope : null);
   }
 
   private void listInBackground() throws IOException {

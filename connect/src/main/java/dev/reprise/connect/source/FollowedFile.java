@@ -54,7 +54,7 @@ final class FollowedFile extends FileReader {
 
   long grewAt = System.nanoTime();
   private long lookedAt;
- private long fetchesChecked;
+  private long fetchesChecked;
   private boolean passingOver;
   private boolean mayBeMended;
 
@@ -72,7 +72,7 @@ final class FollowedFile extends FileReader {
   FollowedFile(FolderSource source, FolderWatch watch, String name, Cursor from) {
     super(source, name, from);
     this.watch = watch;
- this.half = new HalfRecord(name);
+    this.half = new HalfRecord(name);
     this.before = read;
     this.offsetAtBarrier = from.offset();
     this.givenUpAt = source.lost.contains(name) ? from.offset() : -1;
@@ -107,11 +107,14 @@ final class FollowedFile extends FileReader {
       return true;
     }
     boolean moved = listing.hasMovedSince(read.traits());
-    if (watch.takesLongerForGrowth() && watch.repeatsAreNew() && listing.withId(id()).isEmpty()
+    if (watch.takesLongerForGrowth()
+        && watch.repeatsAreNew()
+        && listing.withId(id()).isEmpty()
         && (gaveRecords() ? read.startsFile(folder, name) : !isReplaced())) {
       return false;
     }
-    if (watch.repeatsAreNew()) { // A file that may be mended, or has been given up, has no end noted.
+    if (watch
+        .repeatsAreNew()) { // A file that may be mended, or has been given up, has no end noted.
       return (gaveRecords() || (read.all() ? read.offset() > 0 : read.traits().end().isKnown()))
           && source.isAnotherFile(name, read.traits(), now, moved);
     }
@@ -121,8 +124,13 @@ final class FollowedFile extends FileReader {
           && source.isAnotherFile(name, read.traits(), now, moved)
           && read.traits().mayBeSucceededBy(now, source, name);
     }
-    return mayHaveGrownByReplacementIn(listing) || (read.all() && read.from() == 0 && now.length() == read.offset() && (now.length() == read.traits().length() || watch.asksOfSuccessors()) && source.isAnotherFile(name, read.traits(), now, moved)
-        && read.startsFile(folder, name));
+    return mayHaveGrownByReplacementIn(listing)
+        || (read.all()
+            && read.from() == 0
+            && now.length() == read.offset()
+            && (now.length() == read.traits().length() || watch.asksOfSuccessors())
+            && source.isAnotherFile(name, read.traits(), now, moved)
+            && read.startsFile(folder, name));
   }
 
   /** Whether another file has its name, with all of its bytes and more. */
@@ -232,13 +240,21 @@ final class FollowedFile extends FileReader {
   /** Whether bytes that were just read, up to that length, may be those of a later file. */
   private boolean mayBeSuccessors(long length) throws IOException {
     FileTraits was = read.traits();
-    return (watch.repeatsAreNew() || watch.asksOfSuccessors()) && was.id().isKnown() && (source.remote ? length > was.length()
+    return (watch.repeatsAreNew() || watch.asksOfSuccessors())
+        && was.id().isKnown()
+        && (source.remote
+            ? length > was.length()
             : source.isAnotherFile(name, was, source.lister.entryNow(name), false));
   }
 
-  /** Whether the object has been replaced, since what was just fetched may then be the next one's. */
+  /**
+   * Whether the object has been replaced, since what was just fetched may then be the next one's.
+   */
   private boolean mayBeOfAnotherVersion() throws IOException {
-    if (!source.remote || !id().isKnown() || ahead.fetches == fetchesChecked || !watch.listsVersions()) {
+    if (!source.remote
+        || !id().isKnown()
+        || ahead.fetches == fetchesChecked
+        || !watch.listsVersions()) {
       return false;
     }
     // A server may spell a version otherwise in a listing, which has the last word.
@@ -289,8 +305,8 @@ final class FollowedFile extends FileReader {
       return half.note(this, Status.CAUGHT_UP, now);
     }
     lookedAt = now;
- lookedAs = watch.listing().inputs.get(name);
- if (isAllReadAndUnchanged(now)) {
+    lookedAs = watch.listing().inputs.get(name);
+    if (isAllReadAndUnchanged(now)) {
       lengthSeen = read.offset();
       return half.note(this, Status.CAUGHT_UP, now);
     }
@@ -531,7 +547,9 @@ final class FollowedFile extends FileReader {
     }
     Entry entry = listing.inputs.get(name);
     // Bytes that were no record may be written over.
-    return isFresh(listing, now) && entry != null && entry.length() == lengthSeen
+    return isFresh(listing, now)
+        && entry != null
+        && entry.length() == lengthSeen
         && (lengthSeen == read.offset() || entry.equals(lookedAs));
   }
 

@@ -32,7 +32,8 @@ final class HalfRecord {
               : "ends in the middle of record %d, which is read once it is whole. A line needs its"
                   + " line feed";
       file.source.holdUps.put(
-          partition, file.name + " in " + file.folder.url() + " " + what.formatted(file.linesRead + 1));
+          partition,
+          file.name + " in " + file.folder.url() + " " + what.formatted(file.linesRead + 1));
     }
     return half && file.inQuote ? Status.WAITING : status;
   }

@@ -1,29 +1,29 @@
 package dev.reprise.connect.source;
 
-import java.util.Objects;
-import dev.reprise.store.manifest.LedgerSnapshot;
-import java.util.TreeSet;
-import java.util.Collection;
-import dev.reprise.connect.ledger.Ledger.Trace;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
+import dev.reprise.connect.ledger.Ledger.Trace;
 import dev.reprise.connect.ledger.Ledger.Verdict;
 import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,9 +43,10 @@ final class LogArchives {
   private static final int BARRIERS_TO_COMMIT = 3;
 
   private record Log(String name, String partition, ReadSoFar read, long lines) {
-    static final Comparator<Log> FURTHEST_LAST = Comparator.<Log>comparingLong(it -> it.read.offset()).thenComparingLong(Log::writtenAt);
+    static final Comparator<Log> FURTHEST_LAST =
+        Comparator.<Log>comparingLong(it -> it.read.offset()).thenComparingLong(Log::writtenAt);
 
- static Log of(FileRead file) {
+    static Log of(FileRead file) {
       return new Log(RotatedName.logOf(file.name()), file.name(), ReadSoFar.of(file), file.lines());
     }
 
@@ -100,12 +101,12 @@ final class LogArchives {
   private Set<String> sought = Set.of();
   private Set<FileId> listed = Set.of();
   private List<FileId> anotherTasksLogs = List.of();
-  
+
   /** As {@link LedgerSnapshot#accountedScope}. */
   @Nullable String accountedScope;
 
   private long barriers;
- private boolean hasStopped;
+  private boolean hasStopped;
 
   /** Up to this barrier, a file may be the archive of another task's log that no commit has. */
   private long doubtfulUntil = -1;
@@ -124,14 +125,23 @@ final class LogArchives {
     this.arrivals = arrivals;
     this.onlyLogs = means.answers().feed() == FileAnswers.Feed.LOGS;
     learn(restored);
-    accountedScope = restored.stream().map(TaskSnapshot::ledger).filter(Objects::nonNull).map(LedgerSnapshot::accountedScope).filter(Objects::nonNull).findAny().orElse(null);
+    accountedScope =
+        restored.stream()
+            .map(TaskSnapshot::ledger)
+            .filter(Objects::nonNull)
+            .map(LedgerSnapshot::accountedScope)
+            .filter(Objects::nonNull)
+            .findAny()
+            .orElse(null);
   }
 
   private void learn(List<TaskSnapshot> commit) {
     List<Log> logs =
         commit.stream()
             .flatMap(it -> Stream.concat(ReadInFolder.deleted(it), ReadInFolder.partitions(it)))
-            .map(Log::of).sorted(Log.FURTHEST_LAST).toList();
+            .map(Log::of)
+            .sorted(Log.FURTHEST_LAST)
+            .toList();
     logs.forEach(it -> committed.putLast(it.id(), it));
     while (committed.size() > logs.size() + RecentlyDeleted.KEPT_BY_AN_INPUT) {
       committed.pollFirstEntry();
@@ -163,7 +173,13 @@ final class LogArchives {
     if (anotherTasksLogs.stream().anyMatch(it -> listing.withId(it).isEmpty())) {
       doubtfulUntil = barriers + BARRIERS_TO_COMMIT;
     }
-    anotherTasksLogs = onlyLogs ? listing.inputs.entrySet().stream().filter(it -> !owns.test(it.getKey())).map(it -> it.getValue().id()).toList() : List.of();
+    anotherTasksLogs =
+        onlyLogs
+            ? listing.inputs.entrySet().stream()
+                .filter(it -> !owns.test(it.getKey()))
+                .map(it -> it.getValue().id())
+                .toList()
+            : List.of();
     Map<String, String> unread = new TreeMap<>();
     if (listing.deep) {
       new Search(listing, gone, justGone, unread).run();
@@ -195,7 +211,8 @@ final class LogArchives {
    *
    * @param logs the task's files as the last commit has them
    */
-  IOException explain(IOException failure, FolderListing listing, Stream<FileRead> logs) throws IOException {
+  IOException explain(IOException failure, FolderListing listing, Stream<FileRead> logs)
+      throws IOException {
     if (hasStopped || !listing.deep) {
       return failure;
     }
@@ -211,11 +228,15 @@ final class LogArchives {
   private IOException stop(Map<String, String> unread, Collection<String> logs) {
     hasStopped = true;
     List<String> names = List.copyOf(unread.keySet());
-      return source.missing(Stream.concat(names.stream(), logs.stream()).toList(),
-          unread.get(names.getFirst())
-              + names.stream().skip(1).map(it -> "; " + it + " " + unread.get(it)).collect(Collectors.joining()),
-          "put the unread lines in a new file that is input, and move %s out of the folder"
-              .formatted(names.size() == 1 ? "this one" : "these"));
+    return source.missing(
+        Stream.concat(names.stream(), logs.stream()).toList(),
+        unread.get(names.getFirst())
+            + names.stream()
+                .skip(1)
+                .map(it -> "; " + it + " " + unread.get(it))
+                .collect(Collectors.joining()),
+        "put the unread lines in a new file that is input, and move %s out of the folder"
+            .formatted(names.size() == 1 ? "this one" : "these"));
   }
 
   private String scope(boolean allFiles) {
@@ -292,7 +313,6 @@ final class LogArchives {
     // A log that was read on after its rotation is there twice.
     for (Log log : logs.sorted(Log.FURTHEST_LAST.reversed()).toList()) {
       if (log.id().isKnown()
-          
           && hasGone(log, listing)
           && !listing.hides(log.name)
           && source.lister.isInput(log.name)
@@ -306,21 +326,22 @@ final class LogArchives {
 
   private boolean hasGone(Log log, FolderListing listing) throws IOException {
     List<String> names = listing.withId(log.id());
-    return names.isEmpty() || (names.contains(log.name) && !log.read.isLastIn(source.folder, log.name));
+    return names.isEmpty()
+        || (names.contains(log.name) && !log.read.isLastIn(source.folder, log.name));
   }
 
   /** Looks for the archives of the task's own logs. */
   private final class Search {
     private final FolderListing listing;
- private final List<Log> gone;
- private final Set<String> cutShort = new TreeSet<>();
+    private final List<Log> gone;
+    private final Set<String> cutShort = new TreeSet<>();
     private final List<Log> justGone;
     private final Map<String, String> unread;
     private final Map<Log, Other> archives = new LinkedHashMap<>();
     private final Map<Other, ArchiveScan> scans = new LinkedHashMap<>();
 
     Search(FolderListing listing, List<Log> gone, List<Log> justGone, Map<String, String> unread) {
- this.listing = listing;
+      this.listing = listing;
       this.gone = gone;
       this.justGone = justGone;
       this.unread = unread;
@@ -356,7 +377,9 @@ final class LogArchives {
       }
       for (var each : archives.entrySet()) {
         // A plain copy may be a backup, of a log whose successor is the same one, grown.
-        noteFound(each.getKey(), ArchiveNames.isCompressed(each.getValue().name) ? Trace.FOUND : Trace.DELETED);
+        noteFound(
+            each.getKey(),
+            ArchiveNames.isCompressed(each.getValue().name) ? Trace.FOUND : Trace.DELETED);
       }
     }
 
@@ -387,26 +410,28 @@ final class LogArchives {
         if ((!continues && !mayHide) || (scan.isUnreadable() && scan.isBeingCompressed())) {
           continue;
         }
-        if (watches(file.name) && (continues || (onlyLogs && scan.isCompressed())) && !isAnotherTasks(file, listing)) {
+        if (watches(file.name)
+            && (continues || (onlyLogs && scan.isCompressed()))
+            && !isAnotherTasks(file, listing)) {
           unread.put(
               file.name,
               scan.describe(log.name)
                   + (archive == null ? "" : ", unless %s is that log".formatted(archive.name)));
- cutShort.add(log.partition);
- return;
+          cutShort.add(log.partition);
+          return;
         } else if (file.isOpen()) {
           settle(file, Verdict.NAMED);
- file.named = true;
+          file.named = true;
         }
       }
     }
 
-    
-
     private void noteFound(Log log, Trace trace) throws IOException {
       var _ = ledger.useUp(log.key());
       FileGeneration last = ledger.use(log.name).last();
-      if (last != null && ReadSoFar.of(last).traits().id().equals(log.id()) && ledger.traceOf(log.name) != Trace.FOUND) {
+      if (last != null
+          && ReadSoFar.of(last).traits().id().equals(log.id())
+          && ledger.traceOf(log.name) != Trace.FOUND) {
         arrivals.traced(log.name, trace);
       }
     }
@@ -445,7 +470,8 @@ final class LogArchives {
     ArchiveScan scan = scan(file, logs);
     Stream<Log> opaque =
         untouched.stream().filter(it -> scan.isUnreadable() && !scan.continues(it.read));
-    return Stream.concat(Stream.concat(untouched.stream(), logs.stream()).filter(it -> scan.is(it.read)), opaque)
+    return Stream.concat(
+            Stream.concat(untouched.stream(), logs.stream()).filter(it -> scan.is(it.read)), opaque)
         .findFirst()
         .orElse(null);
   }
@@ -462,7 +488,8 @@ final class LogArchives {
     String log = ArchiveNames.logOf(file.name, source.lister, listing);
     file.verdict = accounts.verdictOn(file.name, file.entry);
     boolean speaks = watches(file.name) && owns.test(log == null ? "" : log);
-    if (file.verdict != Verdict.NAMED && (file.verdict != null || !speaks || file.entry.length() == 0)) {
+    if (file.verdict != Verdict.NAMED
+        && (file.verdict != null || !speaks || file.entry.length() == 0)) {
       return false;
     }
     if (accounts.succeeds(file.entry.length(), file.entry, listing)) {
@@ -473,16 +500,16 @@ final class LogArchives {
     if (start.isBeingCompressed() || isAnotherTasks(file, listing)) {
       return false;
     }
-    file.whole = file.whole != null ? file.whole : start.isCompressed() ? scan(file, List.of(), true) : start;
+    file.whole =
+        file.whole != null
+            ? file.whole
+            : start.isCompressed() ? scan(file, List.of(), true) : start;
     if (file.whole.isCompressed()
         && (file.whole.isEmpty() || accounts.succeeds(file.whole, file.entry, listing))) {
       settle(file, Verdict.PASSED_OVER);
       return false;
     }
-    if (file.verdict == null
-        && onlyLogs
-        && listing.deep
-        && log != null) {
+    if (file.verdict == null && onlyLogs && listing.deep && log != null) {
       if (isSurelyOf(log, file, listing) && (start.length() == 0 || !isCopy(start, log, listing))) {
         unread.put(file.name, file.whole.describe(log));
         return false;
@@ -493,12 +520,15 @@ final class LogArchives {
     return file.verdict != null || start.isCompressed() || !start.isBinary() || !source.isText();
   }
 
-  /** Whether a file that is named after a log can be neither another log's, nor yet to be delivered. */
+  /**
+   * Whether a file that is named after a log can be neither another log's, nor yet to be delivered.
+   */
   private boolean isSurelyOf(String log, Other file, FolderListing listing) throws IOException {
     String ownName = file.name.substring(file.name.lastIndexOf('/') + 1);
     return listing.inputs.containsKey(log)
         || ledger.use(log).departures() > 0
-        || (barriers > doubtfulUntil && (ArchiveNames.isCompressed(ownName) || !source.lister.isInput(ownName)));
+        || (barriers > doubtfulUntil
+            && (ArchiveNames.isCompressed(ownName) || !source.lister.isInput(ownName)));
   }
 
   /** Whether a commit accounts for it, by a log that another task has read. */
@@ -534,7 +564,8 @@ final class LogArchives {
 
   /** A sentence for {@code status}. */
   Optional<String> notice() {
-    List<String> named = others.values().stream().filter(it -> it.named).map(it -> it.name).toList();
+    List<String> named =
+        others.values().stream().filter(it -> it.named).map(it -> it.name).toList();
     return named.stream()
         .findFirst()
         .map(first ->

@@ -14,8 +14,8 @@ final class Lookahead {
   private long pieceOffset;
   private boolean plenty;
 
- /** How often it has gone to the folder. */
- long fetches;
+  /** How often it has gone to the folder. */
+  long fetches;
 
   Lookahead(Store folder, String name) {
     this.folder = folder;
@@ -23,16 +23,16 @@ final class Lookahead {
   }
 
   /** Drops what it has read ahead. */
- void forget() {
- piece = NONE;
- }
+  void forget() {
+    piece = NONE;
+  }
 
- /** As {@link Store#read(String, long, ByteBuffer)}, asking for up to {@code pieceBytes}. */
+  /** As {@link Store#read(String, long, ByteBuffer)}, asking for up to {@code pieceBytes}. */
   int read(long offset, ByteBuffer into, int pieceBytes) throws IOException {
     int wanted = into.remaining();
     if (offset < pieceOffset || offset + wanted > pieceOffset + piece.limit()) {
       fetches++;
- if (!plenty || pieceBytes <= wanted) {
+      if (!plenty || pieceBytes <= wanted) {
         piece = NONE;
         int got = folder.read(name, offset, into);
         plenty = got == wanted;

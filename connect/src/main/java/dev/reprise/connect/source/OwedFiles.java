@@ -23,14 +23,19 @@ final class OwedFiles {
 
   private final Set<String> missing = new LinkedHashSet<>();
 
-  OwedFiles(FolderSource source, FolderListing listing, Map<String, FollowedFile> open, Predicate<String> hasDeparted) {
- this.hasDeparted = hasDeparted;
+  OwedFiles(
+      FolderSource source,
+      FolderListing listing,
+      Map<String, FollowedFile> open,
+      Predicate<String> hasDeparted) {
+    this.hasDeparted = hasDeparted;
     this.source = source;
     this.listing = listing;
     this.open = open;
   }
 
-  void check(SeenFiles seen, Predicate<String> owns, FileAnswers answers, boolean copiesAreNew) throws IOException {
+  void check(SeenFiles seen, Predicate<String> owns, FileAnswers answers, boolean copiesAreNew)
+      throws IOException {
     List<String> doubtful = new ArrayList<>();
     List<String> succeeded = new ArrayList<>();
     for (var each : seen.claim(owns).entrySet()) {
@@ -169,7 +174,10 @@ final class OwedFiles {
           && !source.lister.hasAllOf(name, other)) {
         throw FileFate.renamedAway(source, name, other);
       }
-      if (other == null && !begun && (reached.traits().end().isMissingFrom(source.folder, name) || (source.remote && entry.length() < reached.traits().length()))) {
+      if (other == null
+          && !begun
+          && (reached.traits().end().isMissingFrom(source.folder, name)
+              || (source.remote && entry.length() < reached.traits().length()))) {
         throw FileFate.replaced(source, name);
       }
       FollowedFile file = open.get(name);

@@ -32,7 +32,8 @@ final class RenamedBatches {
   }
 
   void left(String name, ReadSoFar read, FolderListing listing) throws IOException {
-    String copy = listing.inputs.containsKey(name) ? null : equalObjects.laterCopyOf(read, listing, source);
+    String copy =
+        listing.inputs.containsKey(name) ? null : equalObjects.laterCopyOf(read, listing, source);
     if (copy != null && !source.lost.contains(name)) {
       ledger.noteCopy(name, copy);
       originals.put(copy, name);

@@ -22,7 +22,7 @@ final class RotatedFile implements Source.Reader {
 
   private final FolderSource source;
   private final SeenFiles seen;
- private final HalfRecord half;
+  private final HalfRecord half;
 
   /** Null until a listing has shown where the file is. */
   private @Nullable At at;
@@ -30,7 +30,7 @@ final class RotatedFile implements Source.Reader {
   RotatedFile(FolderSource source, SeenFiles seen, String name, ReadSoFar read, long linesRead) {
     this.source = source;
     this.seen = seen;
- this.half = new HalfRecord(name);
+    this.half = new HalfRecord(name);
     this.name = name;
     this.read = read.withAll(false);
     this.linesRead = linesRead;
@@ -65,11 +65,12 @@ final class RotatedFile implements Source.Reader {
     try {
       Status status = reader.read(maxLines, into);
       long now = System.nanoTime();
-      if (reader.read.offset() > read.offset()) { half.wholeAt = now;
+      if (reader.read.offset() > read.offset()) {
+        half.wholeAt = now;
         seen.saw(name, reader.read);
       }
       read = reader.read;
- return half.note(reader, status, now);
+      return half.note(reader, status, now);
     } catch (IOException e) {
       if (reader.isStillThere()) {
         throw e;

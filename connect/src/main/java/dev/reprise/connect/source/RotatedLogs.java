@@ -12,11 +12,9 @@ import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -34,7 +32,7 @@ final class RotatedLogs {
   private final SeenFiles seen;
   private final RecentlyDeleted deleted;
   private final boolean declared;
-  
+
   private final Consumer<String> gone;
   private final Map<FileId, RotatedFile> open = new HashMap<>();
 
@@ -56,7 +54,7 @@ final class RotatedLogs {
     this.seen = means.seen();
     this.deleted = deleted;
     this.declared = declared && !source.remote;
-    
+
     this.gone = gone;
   }
 
@@ -103,13 +101,14 @@ final class RotatedLogs {
   /** Takes over a log that has just been found rotated. The ledger's place in it prevails. */
   void adopt(FileRead log, String path, FolderListing listing) throws IOException {
     FileId id = ReadSoFar.of(log).traits().id();
-    
+
     if (ledger.traceOf(log.name()) == Ledger.Trace.DELETED) {
       ledger.noteTrace(log.name(), Ledger.Trace.FOUND);
     }
     FileRead known = ledger.readingOf(id.key());
     // A log that was truncated in place has left its id to the next.
-    if (known == null || ReadSoFar.of(known).version() < ReadSoFar.of(log).version()) { known = log;
+    if (known == null || ReadSoFar.of(known).version() < ReadSoFar.of(log).version()) {
+      known = log;
       ledger.noteReading(id.key(), log);
     }
     if (!open.containsKey(id) && !readOn(known, path, listing)) {
@@ -232,7 +231,7 @@ final class RotatedLogs {
     gone.accept(file.name);
     seen.gone(file.name);
     source.holdUps.remove(file.name);
- source.ended(file.name);
+    source.ended(file.name);
     note(file);
     remember(file.name, file.read, file.linesRead);
 

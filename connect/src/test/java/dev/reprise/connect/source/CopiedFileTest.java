@@ -4,10 +4,10 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.reprise.store.manifest.Encoding;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.Connectors;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -161,7 +161,8 @@ class CopiedFileTest {
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
             (proxy, method, arguments) -> {
-              if (!method.getName().equals("listVersions") || !test.equals(Thread.currentThread())) {
+              if (!method.getName().equals("listVersions")
+                  || !test.equals(Thread.currentThread())) {
                 return Proxy.getInvocationHandler(whole).invoke(proxy, method, arguments);
               }
               List<Store.Versioned> listed = whole.listVersions();

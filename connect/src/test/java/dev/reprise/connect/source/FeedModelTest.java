@@ -164,7 +164,7 @@ class FeedModelTest {
     private final Map<Path, List<String>> early = new HashMap<>();
 
     private final Set<Path> damaged = new HashSet<>();
- private final Set<Path> emptyAndDamaged = new HashSet<>();
+    private final Set<Path> emptyAndDamaged = new HashSet<>();
 
     Logs(String archive, boolean packs) {
       this.archive = archive;

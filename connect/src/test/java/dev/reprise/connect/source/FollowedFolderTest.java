@@ -201,7 +201,8 @@ class FollowedFolderTest {
     assertThat(run.problem()).contains("a in " + in, "may be the start of");
     Files.write(file, lines(104, 7), APPEND);
     Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(9)));
-    assertThat(run.readAll().commit().problem()).contains("a in " + in, "starts with all the bytes");
+    assertThat(run.readAll().commit().problem())
+        .contains("a in " + in, "starts with all the bytes");
     assertThat(run.answer("a", false).readAll().commit().committed).isEqualTo(lines(100, 11));
 
     FileClock.deleteOnceOlder(file);
@@ -463,7 +464,8 @@ class FollowedFolderTest {
     assertThat(run.readAll().commit().committed).containsExactly("1", "2");
   }
 
-  @Test void aPipeIsPassedOver() throws Exception {
+  @Test
+  void aPipeIsPassedOver() throws Exception {
     assertThat(new ProcessBuilder("mkfifo", in + "/pipe").start().waitFor()).isZero();
     assertThat(run.start(1).readAll().commit().problem()).isEmpty();
   }

@@ -69,7 +69,7 @@ class LedgerModelTest {
   private Followers run;
   private TestBucket bucket;
   private boolean alwaysNew;
- private boolean longerIsGrowth;
+  private boolean longerIsGrowth;
   private boolean keepsTimesOfBirth;
   private String lineEnd;
   private long clock = 1_000_000;
@@ -91,8 +91,10 @@ class LedgerModelTest {
     keepsTimesOfBirth = !Files.getAttribute(in, "creationTime").equals(FileTime.fromMillis(clock));
     boolean onS3 = Math.floorMod(seed, 2) == 1;
     longerIsGrowth = onS3 || Math.floorMod(seed, 4) == 0;
-    String options = alwaysNew ? "&repeats=rotated&replaced=new" : longerIsGrowth ? "&replaced=grown" : "";
-    try (var all = new Followers(in + "?follow=true" + options + (onS3 && !alwaysNew ? "" : "&copies=new"))) {
+    String options =
+        alwaysNew ? "&repeats=rotated&replaced=new" : longerIsGrowth ? "&replaced=grown" : "";
+    try (var all =
+        new Followers(in + "?follow=true" + options + (onS3 && !alwaysNew ? "" : "&copies=new"))) {
       run = all;
       all.moves = seed < 0 ? new Random(seed) : null;
       run.encoding =
@@ -209,7 +211,9 @@ class LedgerModelTest {
         file.copied = file.records.size();
       }
       file.read = file.copied == 0 ? 0 : -1;
-    } else if (longerIsGrowth && !isPart(name, file) && extended.equals(earlier.getLast())
+    } else if (longerIsGrowth
+        && !isPart(name, file)
+        && extended.equals(earlier.getLast())
         && extended.size() < file.records.size()) {
       resume(name, file);
     } else if (!isPart(name, file) && file.calledRepeats.contains(extended.size())) {

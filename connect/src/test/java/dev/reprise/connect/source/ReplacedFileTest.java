@@ -1,6 +1,5 @@
 package dev.reprise.connect.source;
 
-import java.util.List;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,14 +69,16 @@ class ReplacedFileTest {
       put("1\n2\n");
       readOnce(10);
       assertThat(run.readAll().commit().start(2).readAll().commit().committed).containsExactly("1");
-      assertThat(String.join("", run.answer("a", isNew).readAll().commit().committed)).isEqualTo(isNew ? "112" : "12");
+      assertThat(String.join("", run.answer("a", isNew).readAll().commit().committed))
+          .isEqualTo(isNew ? "112" : "12");
       run.close();
     }
   }
 
   @ParameterizedTest
   @CsvSource({"ask, grown, 123", "rotated, grown, 123", "ask, new, 112123", "rotated, new, 112123"})
-  void oneAnswerMayCoverAllLongerReplacements(String repeats, String answer, String read) throws IOException {
+  void oneAnswerMayCoverAllLongerReplacements(String repeats, String answer, String read)
+      throws IOException {
     follow(false, "&repeats=%s&replaced=%s".formatted(repeats, answer));
     for (String text : List.of("1\n", "1\n2\n", "1\n2\n3\n")) {
       put(text);
@@ -101,7 +103,8 @@ class ReplacedFileTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void anEqualReplacementAsksThoughALongerOneIsGrowth(boolean onS3, boolean isNew) throws IOException {
+  void anEqualReplacementAsksThoughALongerOneIsGrowth(boolean onS3, boolean isNew)
+      throws IOException {
     follow(onS3, "&replaced=grown");
     put("1\n");
     run.readAll().commit();

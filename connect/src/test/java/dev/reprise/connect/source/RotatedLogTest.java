@@ -1,23 +1,23 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.api.connect.Source;
-import java.util.ArrayList;
-import dev.reprise.connect.Connectors;
-import java.nio.file.attribute.PosixFilePermissions;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.reprise.api.connect.Source;
+import dev.reprise.connect.Connectors;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
@@ -258,7 +258,6 @@ class RotatedLogTest {
     "_old/yesterday, sound",
     "_old/yesterday, cut",
     "previous.gz, flipped",
-    
     ".previous, sound"
   })
   void unreadLinesStopTheInputWhateverBecameOfTheirArchive(String archive, String state)
@@ -391,12 +390,15 @@ class RotatedLogTest {
       FileClock.deleteOnceOlder(in.resolve("app.log"));
       write("app.log", "3\n");
       assertThat(run.readAll().commit().questions()).containsOnlyKeys("app.log");
-      assertThat(run.answer("app.log", true).readAll().commit().committed).containsExactlyInAnyOrder("1", "2", "3");
+      assertThat(run.answer("app.log", true).readAll().commit().committed)
+          .containsExactlyInAnyOrder("1", "2", "3");
       assertThat(run.problem()).isEmpty();
     }
   }
 
-  @ParameterizedTest @ValueSource(booleans = {false, true}) void otherProgramsFilesStopNothingAsAnOldLogIsDeleted(boolean restarts) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherProgramsFilesStopNothingAsAnOldLogIsDeleted(boolean restarts) throws IOException {
     write("wtmp", "\0");
     FileClock.deleteOnceOlder(Files.createFile(in.resolve(".tick")));
     Files.setLastModifiedTime(
@@ -541,11 +543,14 @@ class RotatedLogTest {
       write("app.log", "3\n");
       compress("app.log", "app.log.1.gz");
       write("app.log", "4\n");
-      assertThatThrownBy(run::commit).message().matches("app.log.1.gz [^;]*has read; app.log.2.gz [^;]*first 2 bytes.*");
+      assertThatThrownBy(run::commit)
+          .message()
+          .matches("app.log.1.gz [^;]*has read; app.log.2.gz [^;]*first 2 bytes.*");
       FileClock.deleteOnceOlder(in.resolve("app.log.1.gz"));
       FileClock.deleteOnceOlder(in.resolve("app.log.2.gz"));
       write("rest.log", "2\n3\n");
-      assertThat(run.start(2).readAll().commit().committed).containsExactlyInAnyOrder("1", "2", "3", "4");
+      assertThat(run.start(2).readAll().commit().committed)
+          .containsExactlyInAnyOrder("1", "2", "3", "4");
     }
   }
 
@@ -563,15 +568,17 @@ class RotatedLogTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ask, renamed, true, 113", "ask, renamed, false, 13",  "rotated, edited, false, 13"})
-  void aFileThatMayBeAnEditOfTheLastAsks(String repeats, String how, boolean isNew, String read) throws IOException {
+  @CsvSource({"ask, renamed, true, 113", "ask, renamed, false, 13", "rotated, edited, false, 13"})
+  void aFileThatMayBeAnEditOfTheLastAsks(String repeats, String how, boolean isNew, String read)
+      throws IOException {
     try (var run = follow("100\n", repeats)) {
       if (how.equals("renamed")) {
         rotate("app.log.1", "1\n3\n");
       } else {
         Files.move(write(".edit", "1\n3\n"), in.resolve("app.log"), ATOMIC_MOVE);
       }
-      assertThat(run.readAll().commit().start(2).readAll().commit().questions()).containsOnlyKeys("app.log");
+      assertThat(run.readAll().commit().start(2).readAll().commit().questions())
+          .containsOnlyKeys("app.log");
       run.answer("app.log", isNew).readAll().commit();
       assertThat(String.join("", run.committed).replace("00", "")).isEqualTo(read);
     }
@@ -606,10 +613,12 @@ class RotatedLogTest {
       write("app.log", "3\n");
       compress("app.log", "app.log.1.gz");
       write("app.log", "4\n");
-      assertThatThrownBy(run.start(2)::readAll).hasMessageContainingAll("app.log.1.gz", "first 2 bytes", "lost=app.log.1.gz,app.log ");
+      assertThatThrownBy(run.start(2)::readAll)
+          .hasMessageContainingAll("app.log.1.gz", "first 2 bytes", "lost=app.log.1.gz,app.log ");
       write("rest.log", "2\n3\n");
       run.url += "&lost=app.log.1.gz,app.log";
-      assertThat(run.start(1).readAll().commit().committed).containsExactlyInAnyOrder("1", "2", "3", "4");
+      assertThat(run.start(1).readAll().commit().committed)
+          .containsExactlyInAnyOrder("1", "2", "3", "4");
     }
   }
 
@@ -629,7 +638,8 @@ class RotatedLogTest {
     }
   }
 
-  @Test void aLinkToALogInAnotherFolderIsRefused(@TempDir Path logs) throws IOException {
+  @Test
+  void aLinkToALogInAnotherFolderIsRefused(@TempDir Path logs) throws IOException {
     Files.setPosixFilePermissions(logs, PosixFilePermissions.fromString("rwxr-x---"));
     Path log = Files.writeString(logs.resolve("app.log"), "1\n");
     Files.setPosixFilePermissions(log, PosixFilePermissions.fromString("rw-r-----"));
@@ -649,7 +659,9 @@ class RotatedLogTest {
       run.start(1).readAll().commit();
       write("b.log.1", "2\n");
       run.level = 8;
-      assertThat(run.start(2).readAll().commit().problem()).startsWith("b.log.1 ").doesNotContain(" more");
+      assertThat(run.start(2).readAll().commit().problem())
+          .startsWith("b.log.1 ")
+          .doesNotContain(" more");
     }
   }
 
@@ -730,7 +742,8 @@ class RotatedLogTest {
     }
   }
 
-  @ParameterizedTest @CsvSource({"previous, true", "_old/previous, true", "previous, false", "_old/b.log, false"})
+  @ParameterizedTest
+  @CsvSource({"previous, true", "_old/previous, true", "previous, false", "_old/b.log, false"})
   void soIsAPlainFileThatCameAsAnEmptyLogWentOrInAStop(String name, boolean wasSeenEmpty)
       throws IOException {
     try (var run = follow("1\n", "rotated")) {
@@ -751,7 +764,11 @@ class RotatedLogTest {
   void soIsOneWithADateBeforeItsExtensionIfTheLogsNameChangedHands() throws IOException {
     Files.writeString(in.resolve("app-20270101.log"), "older than the input\n");
     Files.writeString(in.resolve("app.log"), "1\n");
-    try (var run = new Followers(in + "?follow=true&files=app.log&repeats=rotated&others=app-?.log&replaced=new")) { run.start(1).readAll().commit(); write("app-2.log", "another writer's\n");
+    try (var run =
+        new Followers(
+            in + "?follow=true&files=app.log&repeats=rotated&others=app-?.log&replaced=new")) {
+      run.start(1).readAll().commit();
+      write("app-2.log", "another writer's\n");
       assertThat(run.start(2).readAll().commit().problem()).isEmpty();
 
       FileClock.deleteOnceOlder(in.resolve("app.log"));
@@ -767,7 +784,8 @@ class RotatedLogTest {
   void filesThatAreSaidToBeOthersAreNotNamed(String pattern) throws IOException {
     Files.createDirectory(in.resolve("_old"));
     Files.writeString(in.resolve("app.log"), "1\n");
-    try (var run = new Followers(in + "?follow=true&repeats=rotated&others={*part*,b-*,_notes*}" + pattern)) {
+    try (var run =
+        new Followers(in + "?follow=true&repeats=rotated&others={*part*,b-*,_notes*}" + pattern)) {
       run.start(2).readAll().commit();
       for (String name : List.of("_old/part-1", "_old/b-1.log", ".part", "_notes")) {
         write(name, "no log\n");

@@ -52,7 +52,9 @@ public enum Gate {
   /** A manifest may have an {@link Amendment}. */
   AMENDMENTS(7),
 
-  /** A followed file asks unless its id or its bytes account for it, and options answer for good. */
+  /**
+   * A followed file asks unless its id or its bytes account for it, and options answer for good.
+   */
   ACCOUNTED_FILES(8);
 
   private final int level;

@@ -1,11 +1,12 @@
 package dev.reprise.store.manifest;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.StoredObject;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task's ledger of a followed folder: all that it has ever read under its names.
@@ -17,7 +18,8 @@ import java.util.function.UnaryOperator;
  *     feature level 7, when that option was also the one for rotated logs
  * @param uncompared the files that wait, and have yet to be compared with those of other names.
  *     Like the next, it is stored from {@link Gate#ACCOUNTED_FILES} on
- * @param accountedScope the files, if any, of which the ledger says whether they are older than the input
+ * @param accountedScope the files, if any, of which the ledger says whether they are older than the
+ *     input
  */
 public record LedgerSnapshot(
     String share,
@@ -49,6 +51,9 @@ public record LedgerSnapshot(
     return new LedgerSnapshot(
         share,
         runs.stream().map(run -> run.in(copy.apply(run.object()))).toList(),
-        questions, newMeansBatches, uncompared, accountedScope);
+        questions,
+        newMeansBatches,
+        uncompared,
+        accountedScope);
   }
 }
