@@ -86,6 +86,9 @@ final class MovePolicy {
   private long upgradeAskedAt;
   private long upgradeBy = Long.MAX_VALUE;
 
+  /** When the upgrade was last seen to have no move to wait for. */
+  private long upgradeFreeAt;
+
   MovePolicy(Context context, String pipeline) {
     this.context = context;
     this.pipeline = pipeline;
@@ -232,9 +235,11 @@ final class MovePolicy {
     if (awaitedUpgrade(history) == null) {
       upgrade = request;
       upgradeBy = Long.MAX_VALUE;
+      upgradeFreeAt = context.now();
     }
     upgradeAskedAt = context.now();
-    return context.now() < upgradeBy;
+    upgradeFreeAt = attempt.isMoving() ? upgradeFreeAt : context.now();
+    return context.now() < Math.min(upgradeBy, upgradeFreeAt + UPGRADE_PATIENCE_MILLIS);
   }
 
   private Request.@Nullable Upgrade awaitedUpgrade(History history) {

@@ -19,6 +19,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LifecycleTest {
   private final Rig rig = new Rig(1, 3);
@@ -152,6 +154,35 @@ class LifecycleTest {
     rig.status(new Request.Switch("p", true, 0));
     rig.status(new Request.Switch("p", false, 1));
     assertThat(refusal(new Request.Switch("p", true, 0))).contains("resumed by someone else");
+  }
+
+  /** Slow timers, or code that blocks, can keep a barrier from passing for any time. */
+  @ParameterizedTest
+  @CsvSource({
+    "stop, false", "cancel, false", "rescale, false", "upgrade, false",
+    "stop, true", "cancel, true", "rescale, true", "upgrade, true"
+  })
+  void aCommandReturnsThoughNoBarrierPasses(String command, boolean movesTasks) {
+    Ledger ledger = rig.start("p", 3);
+    rig.timeUntil(() -> ledger.history().lastEpoch() == 4);
+    rig.world.nodes.forEach(node -> node.barrierDelayMillis = 3_600_000);
+    if (movesTasks) {
+      String drained = ledger.history().nodes().getLast();
+      rig.world.ask(new Request.Drain(drained, false), _ -> {});
+    }
+    rig.time.run(2 * Rig.EPOCH_MILLIS);
+    long asked = rig.time.now();
+
+    rig.status(
+        switch (command) {
+          case "stop" -> new Request.Switch("p", true, 0);
+          case "cancel" -> new Request.Cancel("p");
+          case "rescale" -> new Request.Rescale("p", 2);
+          default -> Versions.next(ledger.history(), "fix", true, null);
+        });
+
+    assertThat(rig.time.now() - asked).isLessThan(command.equals("upgrade") ? 10_000 : 35_000);
+    assertThat(ledger.history().lastEpoch()).isEqualTo(4);
   }
 
   @Test
