@@ -80,7 +80,7 @@ final class Attempt {
 
   private static final String STOPPED = "it was stopped";
 
-  /** How long a stop waits for a last epoch to commit, before it settles for the one before. */
+  /** How long a stop or a rescale waits for an epoch to commit, before it rolls that back. */
   private static final long STOP_MILLIS = 30_000;
 
   private final Context context;
@@ -119,6 +119,9 @@ final class Attempt {
   private int cautiousEpochs;
 
   private long stopBy = Long.MAX_VALUE;
+
+  /** When a rescale was last seen to have no barrier or move to wait for. */
+  private long rescaleFreeAt;
 
   /** The epoch that a purge waits for, and when it is rolled back instead. */
   private long finishing;
@@ -263,6 +266,7 @@ final class Attempt {
   boolean canHandOver(History history) {
     return canMove()
         && cautiousEpochs == 0
+        && !captures.isForfeited(number, openEpoch)
         && renamedFiles(List.of()).problem(history.snapshots()) == null;
   }
 
@@ -273,6 +277,11 @@ final class Attempt {
         && !mover.hasWish()
         && roll.isSettled()
         && canHandOver(history);
+  }
+
+  /** Whether the next leader may be the one to settle the open epoch's capture. */
+  boolean isHandingOver() {
+    return handingOver;
   }
 
   /** Whether this leader may yet end more of its epochs. */
@@ -444,6 +453,9 @@ final class Attempt {
       retire(STOPPED, true);
       stopBy = Math.min(stopBy, context.now() + STOP_MILLIS);
     }
+    if (history.version().firstAttempt() <= number || (committed && !mover.isMoving())) {
+      rescaleFreeAt = context.now();
+    }
     if (history.ended() || history.drained()) {
       close(Outcome.ended("the pipeline ended"));
     } else if (!history.mayCommit(number)) {
@@ -454,6 +466,8 @@ final class Attempt {
               "its leader was frozen or a move was slow, and that time must not age its state"));
     } else if (history.stopped() && (phase == Phase.DEPLOYING || context.now() >= stopBy)) {
       close(Outcome.ended(STOPPED));
+    } else if (context.now() - rescaleFreeAt >= STOP_MILLIS) {
+      close(Outcome.ended("a rescale could not wait for its epoch"));
     } else if (finishing > history.lastEpoch() && context.now() >= finishBy) {
       close(Outcome.ended("a purge could not wait for its epoch"));
     } else if (phase == Phase.DEPLOYING && crew.allReady()) {

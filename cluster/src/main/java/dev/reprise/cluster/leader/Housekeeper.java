@@ -180,18 +180,22 @@ final class Housekeeper {
   /** Whether the write of this change must be preceded by {@link #deleteReserve}. */
   boolean spendsReserve(ChangeDraft draft) {
     boolean spends =
-        writeRefused
-            && draft.entries().stream()
-                .anyMatch(e ->
-                    e instanceof Entry.Expired
-                        || e instanceof Entry.Purged
-                        || e instanceof Entry.Gap
-                        || freesOutput(e));
+        writeRefused && draft.entries().stream().anyMatch(e -> leadsToRoom(e) || freesOutput(e));
     spendsBoth = spends && lastWriteSpent && draft.entries().stream().anyMatch(this::freesOutput);
     reservedForOutputs &= !spendsBoth;
     reserved &= !spends;
     lastWriteSpent = spends;
     return spends;
+  }
+
+  /** Whether an entry makes garbage, or must be written before one that does. */
+  private static boolean leadsToRoom(Entry entry) {
+    return switch (entry) {
+      case Entry.Expired _, Entry.Purged _, Entry.Gap _, Entry.Collected _, Entry.Held _ -> true;
+      case Entry.AttemptStarted _, Entry.AttemptEnded _, Entry.Upgraded _, Entry.Stopped _ -> true;
+      case Entry.Cancelled _, Entry.Finished _, Entry.HandedOver _, Entry.TakenOver _ -> true;
+      default -> false;
+    };
   }
 
   private boolean freesOutput(Entry entry) {
@@ -279,7 +283,9 @@ final class Housekeeper {
             && (writeRefused
                 || braked
                 || Expiry.downTo(history, context.env.wallMillis(), 0).isEmpty());
-    long open = attempt != null && attempt.number() == history.attempt() ? attempt.openEpoch() : 0;
+    boolean ours =
+        attempt != null && attempt.number() == history.attempt() && !attempt.isHandingOver();
+    long open = ours ? attempt.openEpoch() : 0;
     return desperate ? captures.forfeit(history.attempt(), open) : Set.of();
   }
 

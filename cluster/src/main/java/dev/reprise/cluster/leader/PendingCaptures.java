@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * the nodes that have its logs are heard from, whatever has become of its attempt or its leader.
  *
  * <p>Any later leader may list an epoch that the manifest has as pending. So its logs are given up
- * only by a durable {@link Entry.Gap}, or before its commit has ever been proposed.
+ * only by a durable {@link Entry.Gap}, or before its commit has ever been proposed. Only this
+ * leader knows of the latter, so it must not hand such an epoch over.
  */
 final class PendingCaptures {
   /** How long a silent node has to come back with its logs, unless a client is waiting. */
@@ -65,6 +66,9 @@ final class PendingCaptures {
 
     /** Why each of these epochs will be a gap. */
     final Map<Long, String> lost = new HashMap<>();
+
+    /** The last epoch that was being recorded when its logs were given up. */
+    long lastForfeited;
 
     final Map<Member, Long> heardAt = new HashMap<>();
     final long since;
@@ -193,13 +197,20 @@ final class PendingCaptures {
     if (wanted != null) {
       forfeiting = !wanted.pending().isEmpty();
       for (long epoch = wanted.lastEpoch() + 1; epoch <= openEpoch; epoch++) {
-        logs(attempt).lost.putIfAbsent(epoch, "the store is full");
+        if (logs(attempt).lost.putIfAbsent(epoch, "the store is full") == null) {
+          logs(attempt).lastForfeited = epoch;
+        }
         if (epoch > logs(attempt).lastProposed) {
           doomed.add(epoch);
         }
       }
     }
     return doomed;
+  }
+
+  /** Whether the open epoch's nodes may report logs that have been deleted. */
+  boolean isForfeited(long attempt, long openEpoch) {
+    return logs(attempt).lastForfeited >= openEpoch;
   }
 
   /** Whether the epoch is the only one whose logs are on their way. */

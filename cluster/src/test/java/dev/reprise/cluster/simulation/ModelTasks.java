@@ -124,6 +124,7 @@ final class ModelTasks implements NodeShare {
   private final Map<Integer, Long> positions = new TreeMap<>();
   private final Map<Integer, List<Run>> runs = new TreeMap<>();
   private final Map<Long, ModelRoom.Logs> waiting = new TreeMap<>();
+  private final List<StoredObject> earlyLogs = new ArrayList<>();
   private Map<Integer, Member> nodes;
 
   /** The seat of each task in the open epoch, or nothing until a guest has been sent a barrier. */
@@ -483,6 +484,9 @@ final class ModelTasks implements NodeShare {
     readAt = time.now();
     capture = barrier.captureNext();
     epoch++;
+    if (node.world.logsBeginEarly && !capture.isEmpty() && !tasks.isEmpty()) {
+      earlyLogs.add(upload(name(Kind.LOG), ModelRoom.LOG, new Group()));
+    }
     if (node.world.inputWaits) {
       reports.accept(new Report.BarrierWanted(epoch));
     }
@@ -630,7 +634,8 @@ final class ModelTasks implements NodeShare {
 
   private void record(long ended) {
     List<TaskLog> logs = new ArrayList<>();
-    List<StoredObject> objects = new ArrayList<>();
+    List<StoredObject> objects = new ArrayList<>(earlyLogs);
+    earlyLogs.clear();
     var objectNames = new ArrayDeque<String>();
     for (Plan.Task task : tasks) {
       String operator = task.operator().name();

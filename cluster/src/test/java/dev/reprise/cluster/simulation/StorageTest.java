@@ -172,6 +172,48 @@ class StorageTest {
   }
 
   @Test
+  void aFailedAttemptsGarbageLeavesAStoreThatItFills() throws Exception {
+    rig.status(World.submission("p", 3, Rig.ENDLESS, EPOCH_MILLIS, List.of(), Retention.DEFAULT));
+    Ledger ledger = world.ledger("p");
+    rig.time.run(20_000);
+    long open = ledger.history().lastEpoch() + 2;
+    rig.timeUntil(() -> ledger.history().lastEpoch() == open - 1);
+    rig.time.run(EPOCH_MILLIS / 4);
+    SimulatedNode worker =
+        rig.except(rig.leader("p")).stream()
+            .filter(it -> !it.equals(rig.controller()))
+            .findFirst()
+            .orElseThrow();
+    world.shared.put(Layout.data("p", 1, open + 1, Layout.Kind.OUTPUT, "big"), new byte[20 << 20]);
+    world.kill(worker, false);
+    takeEveryByteOfLessThanAReserve(4 * EPOCH_MILLIS);
+
+    assertThat(ledger.history().lastEpoch()).as(rig.time::story).isGreaterThan(open);
+  }
+
+  @Test
+  void aPipelineWithNoCapturesCanBeCancelledOnAFullStore() {
+    rig.status(World.submission("p", 3, Rig.ENDLESS, EPOCH_MILLIS, List.of(), Retention.DEFAULT));
+    rig.time.run(20_000);
+    takeEveryByteOfLessThanAReserve(10_000);
+
+    world.ask(new Request.Cancel("p"), _ -> {});
+    takeEveryByteOfLessThanAReserve(10_000);
+
+    assertThat(world.ledger("p").history().ended()).as(rig.time::story).isTrue();
+  }
+
+  private void takeEveryByteOfLessThanAReserve(long millis) {
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes();
+    for (long end = rig.time.now() + millis; rig.time.now() < end; rig.time.run(1)) {
+      if (world.shared.capacityBytes - world.shared.usedBytes() < 100_000) {
+        world.shared.capacityBytes = world.shared.usedBytes();
+      }
+    }
+  }
+
+  @Test
   void aClusterThatIsRestartedOnAFullStoreMakesRoom() {
     Ledger ledger = rig.start("p", 3);
     rig.time.run(100_000);

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -392,6 +393,39 @@ class TaskMovesTest {
       assertThat(stage.gaps()).isEmpty();
     }
     assertThat(late).isNotEmpty();
+  }
+
+  /** The ledger checks that every listed capture is whole. */
+  @ParameterizedTest
+  @EnumSource(names = {"TAKE_OVER", "HAND_OVER"})
+  void theNextLeaderListsNoEpochWhoseLogsTheLastGaveUpForRoom(Step step) {
+    for (long seed = 1; seed <= 5; seed++) {
+      var rig = new Rig(seed, 3);
+      rig.world.logsBeginEarly = true;
+      rig.world.everFull = true;
+      rig.status(World.submission("p", 3, Rig.ENDLESS, 60_000, World.OPERATORS, Retention.DEFAULT));
+      rig.time.run(3_000);
+      Ledger ledger = rig.world.ledger("p");
+      SimulatedNode leader = rig.leader("p");
+      var reached = new AtomicBoolean();
+      rig.world.intercepts =
+          sent -> {
+            reached.compareAndSet(false, step.begins.test(sent.message()));
+            return step == Step.TAKE_OVER && step.begins.test(sent.message());
+          };
+      rig.world.ask(new Request.Drain(leader.member.address(), false), _ -> {});
+      rig.timeUntil(reached::get);
+      rig.world.shared.capacityBytes = step == Step.HAND_OVER ? 0 : Long.MAX_VALUE;
+      for (int i = 0; i < 100; i++) {
+        leader.sawFullStore();
+        rig.time.run(100);
+      }
+      rig.world.intercepts = _ -> false;
+      rig.world.shared.capacityBytes = Long.MAX_VALUE;
+
+      rig.timeUntil(() -> ledger.history().lastEpoch() > 2);
+      assertThat(rig.leader("p")).isNotEqualTo(leader);
+    }
   }
 
   @Test

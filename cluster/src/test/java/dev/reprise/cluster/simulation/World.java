@@ -129,6 +129,9 @@ final class World {
 
   double logDamageChance;
 
+  /** Whether a part of each node's logs lands as their epoch begins. */
+  boolean logsBeginEarly;
+
   /** The size that each run is said to have. */
   long runBytes = 500;
 
