@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import dev.reprise.cli.notifying.Reporting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.cli.notifying.Notifying;
@@ -92,6 +93,33 @@ class SideEffectsIT {
 
     assertThat(ok(command + " --allow-io").out()).startsWith("identical");
     assertThat(Files.size(sent)).isGreaterThan(before);
+  }
+
+  @Test
+  void aDryRunDoesNotRepeatWhatDefiningThePipelineDoes() throws Exception {
+    Files.move(PipelineJar.of(dir, Reporting.class), dir.resolve("reporting.jar"));
+    Path report = dir.resolve("report");
+    ok(
+        "submit reporting.jar --name reports --parallelism 1 --in in=in?follow=true --out"
+            + " out=reports --set report="
+            + dir.resolve("first-report"));
+    ok("stop reports");
+    Files.writeString(
+        dir.resolve("reports.yaml"),
+        """
+        name: reports
+        code: reporting.jar
+        inputs: {in: "in?follow=true"}
+        outputs: {out: reports}
+        parameters: {report: %s}
+        """
+            .formatted(report));
+
+    Shell.Result refused = run("apply --dry-run reports.yaml").exitedWith(Exit.CANNOT_VERIFY);
+
+    assertThat(refused.err()).contains("Reporting.define", "--allow-io");
+    assertThat(report).doesNotExist();
+    run("apply --dry-run --allow-io reports.yaml").exitedWith(Exit.DIFFERS);
   }
 
   @Test

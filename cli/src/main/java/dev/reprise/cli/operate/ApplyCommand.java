@@ -51,7 +51,7 @@ public final class ApplyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (tries) {
+    if (tries || dryRun) {
       io.confine();
     }
     List<Declaration> declared = DeclarationFiles.read(files);
