@@ -54,6 +54,7 @@ public final class DirectoryStore implements RenamingStore {
 
   private static final Duration SWEEP_PERIOD = Duration.ofMinutes(1);
   private static final long FULL_BELOW_BYTES = 1 << 20;
+  private static final int OTHERS_BITS = 0b111;
 
   /** Forces a directory's entries to disk. */
   interface DirectorySync {
@@ -79,6 +80,7 @@ public final class DirectoryStore implements RenamingStore {
   private final DirectorySync sync;
   private final DurablePaths durablePaths = new DurablePaths();
   private volatile boolean rootIsDurable;
+  private volatile boolean pipelinesAreClosed;
   private volatile Instant nextSweep = Instant.MIN;
 
   public DirectoryStore(Path root) {
@@ -353,6 +355,9 @@ public final class DirectoryStore implements RenamingStore {
   private Path draft(String name, ByteBuffer... content) throws IOException {
     bounds.checkThere();
     sweepDrafts();
+    if (!pipelinesAreClosed && name.startsWith(PIPELINES)) {
+      closePipelines();
+    }
     Path draft = newDraftName();
     try {
       inFolderOf(draft, () -> FileContent.write(draft, permissionsOf(name), content));
@@ -368,6 +373,19 @@ public final class DirectoryStore implements RenamingStore {
     return name.startsWith(PRIVATE)
         ? "rw-------"
         : name.startsWith(PIPELINES) ? "rw-rw----" : "rw-rw-rw-";
+  }
+
+  /** Releases before 0.7.0 left a pipeline's objects open to all. Only the owner can mend that. */
+  private void closePipelines() throws IOException {
+    Path folder = root.resolve(PIPELINES);
+    try {
+      // Unlike the POSIX view, this one keeps the bit by which files inherit the folder's group.
+      int mode = (Integer) Files.getAttribute(folder, "unix:mode");
+      Files.setAttribute(folder, "unix:mode", mode & ~OTHERS_BITS);
+    } catch (FileSystemException _) {
+      // It is another user's, or has no objects.
+    }
+    pipelinesAreClosed = true;
   }
 
   /** Removes what crashed writers left. */

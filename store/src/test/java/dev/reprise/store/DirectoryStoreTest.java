@@ -182,6 +182,16 @@ class DirectoryStoreTest {
   }
 
   @Test
+  void whatAnEarlierReleaseLeftOpenIsClosedWithTheNextWrite() throws IOException {
+    Path pipelines = Files.createDirectories(root.resolve("pipelines/old")).getParent();
+    Files.setPosixFilePermissions(pipelines, PosixFilePermissions.fromString("rwxrwxr-x"));
+
+    store.put("pipelines/p/put", ByteBuffer.wrap(TEXT));
+
+    assertThat(mode(pipelines)).isEqualTo("rwxrwx---");
+  }
+
+  @Test
   void aPipelinesObjectsAreClosedToOtherUsers() throws IOException {
     store.put("pipelines/p/put", ByteBuffer.wrap(TEXT));
     assertThat(store.create("pipelines/p/created", TEXT)).isTrue();
