@@ -100,6 +100,8 @@ class RolesTest {
     }
   }
 
+  private static final String PARAMETER = "00000000000001";
+
   @TempDir static Path dir;
   private static Store store;
   private static Console console;
@@ -123,7 +125,7 @@ class RolesTest {
           new Job(
               PIPELINE,
               PipelineJar.of(dir, Tally.class),
-              Map.of(),
+              Map.of("factor", PARAMETER),
               Map.of("in", dir + "/in"),
               Map.of("sums", dir + "/sums", "copies", dir + "/copies"),
               1,
@@ -163,6 +165,21 @@ class RolesTest {
             List.of("captures.ours-", PIPELINE, "search", "true"),
             List.of("captures.theirs-", PIPELINE, "search", "false"),
             List.of("operate", ABSENT, "stop", "true"));
+  }
+
+  @Test
+  void statusShowsAParametersValueOnlyToThoseWhoMayReadCaptures() throws Exception {
+    for (String role : ALL) {
+      try (var holder = new Holder("curious-" + role, role)) {
+        String shown =
+            holder.ask(new Request.Status(PIPELINE)) + holder.page("/pipeline?name=" + PIPELINE);
+
+        assertThat(shown).contains("factor");
+        assertThat(shown.contains(PARAMETER))
+            .as(role)
+            .isEqualTo(role.equals("captures") || role.equals("deploy"));
+      }
+    }
   }
 
   @Test

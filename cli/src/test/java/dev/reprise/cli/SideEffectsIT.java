@@ -1,9 +1,9 @@
 package dev.reprise.cli;
 
-import dev.reprise.cli.notifying.Reporting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.cli.notifying.Notifying;
+import dev.reprise.cli.notifying.Reporting;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.fixtures.PipelineJar;
 import java.nio.file.Files;

@@ -148,7 +148,7 @@ public record PipelineStatus(
         problem == null ? null : QuotedRecords.cutFrom(problem),
         crash == null ? null : crash.withoutRecords(),
         freshness,
-        submission,
+        submission == null ? null : submission.withHiddenParameters(),
         delayed);
   }
 

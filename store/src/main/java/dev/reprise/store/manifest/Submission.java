@@ -7,6 +7,7 @@ import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,27 @@ public record Submission(
         family,
         freshnessMillis,
         given);
+  }
+
+  /** A parameter may hold a credential under any name, so some readers get only the names. */
+  public Submission withHiddenParameters() {
+    Map<String, String> hidden = new TreeMap<>(parameters);
+    hidden.replaceAll((_, _) -> "(hidden)");
+    return new Submission(
+        name,
+        code,
+        hidden,
+        inputs,
+        outputs,
+        epochMillis,
+        capture,
+        retention,
+        redirected,
+        id,
+        ancestry,
+        family,
+        freshnessMillis,
+        file);
   }
 
   public Submission withAncestry(@Nullable Ancestry descent) {
