@@ -683,10 +683,11 @@ public final class ClusterClient implements AutoCloseable {
                                   job.name(), jar.get(), name, url, awaited.contains(name))
                               .ask(this)
                               .partitions());
-      if (plan.scriptVersion() != null && overview().level() < PlanRule.FEATURE_LEVEL) {
+      Integer version = plan.scriptVersion();
+      if (version != null && overview().level() < PlanRule.levelOf(version)) {
         throw new IllegalArgumentException(
             "plan version %d needs feature level %d. Once every node runs this release, run `reprise level --raise %2$d`"
-                .formatted(plan.scriptVersion(), PlanRule.FEATURE_LEVEL));
+                .formatted(version, PlanRule.levelOf(version)));
       }
       if (plan.hasRegistryKeys() && !Gate.REGISTRY_KEYS.isOpenAt(overview().level())) {
         throw new IllegalArgumentException(

@@ -65,7 +65,7 @@ public final class CodeFiles {
                   String.join("; ", PlanRule.lackedBy(version)),
                   PlanRule.CURRENT,
                   upgrade,
-                  PlanRule.FEATURE_LEVEL));
+                  PlanRule.levelOf(PlanRule.CURRENT)));
     }
     return advice.isEmpty() ? null : String.join(". Besides, ", advice);
   }

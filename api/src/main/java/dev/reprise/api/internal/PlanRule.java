@@ -46,13 +46,23 @@ public enum PlanRule {
       2, "a BYTES column gets the UTF-8 of Parquet's text, which used to be decoded as Base64"),
 
   /** A key with a lifetime has a {@link KeyAlarm}, which release 0.6.0 would never ring. */
-  EXPIRY_BY_ALARMS(2, "a key with a lifetime takes less room and time");
+  EXPIRY_BY_ALARMS(2, "a key with a lifetime takes less room and time"),
+
+  /** A keyed change stream's records have the old row of an update on their way to such a table. */
+  OLD_ROWS_ARE_PASSED_ON(
+      3,
+      "a row from before the script's start leaves a keyed output when an update filters it out or"
+          + " gives it another key there"),
+
+  /** A regular join's results have dates on their way to an output with a key. */
+  JOINS_DATE_THEIR_RESULTS(
+      3, "with a lifetime, a joined row that is deleted no longer returns in an old form");
 
   /** The plan version of every script that release 0.6.0 or earlier compiled. */
   public static final int FIRST = 1;
 
   /** The plan version of a new script. */
-  public static final int CURRENT = 2;
+  public static final int CURRENT = 3;
 
   /** The feature level from which a cluster can store a later plan version than the first. */
   public static final int FEATURE_LEVEL = 7;
@@ -72,7 +82,12 @@ public enum PlanRule {
 
   /** The plan version of a script that is submitted to a cluster at this feature level. */
   public static int newestAt(int featureLevel) {
-    return featureLevel < FEATURE_LEVEL ? FIRST : CURRENT;
+    return Math.clamp(featureLevel - FEATURE_LEVEL + FIRST + 1, FIRST, CURRENT);
+  }
+
+  /** The feature level that a later plan version than the first needs. Each came with the next. */
+  public static int levelOf(int planVersion) {
+    return FEATURE_LEVEL + planVersion - FIRST - 1;
   }
 
   /** A plan version as it is stored: the first is left out, as earlier releases leave it. */

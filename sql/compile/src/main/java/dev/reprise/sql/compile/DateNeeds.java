@@ -9,6 +9,7 @@ import java.util.Set;
 final class DateNeeds {
   private final StepIdentities identities;
   private final Set<String> needed = new HashSet<>();
+  private final Set<String> beforeOutputs = new HashSet<>();
 
   DateNeeds(StepIdentities identities) {
     this.identities = identities;
@@ -18,7 +19,22 @@ final class DateNeeds {
   void add(InsertPlan insert) {
     if (!insert.settings().stateTtl().isZero()) {
       add(insert.query(), !insert.target().primaryKey().isEmpty());
+      if (!insert.target().primaryKey().isEmpty()) {
+        addBeforeOutput(insert.query());
+      }
     }
+  }
+
+  private void addBeforeOutput(PlanStep step) {
+    beforeOutputs.add(identities.of(step));
+    if (!(step instanceof PlanStep.Aggregate || step instanceof PlanStep.Rank)) {
+      step.inputs().forEach(this::addBeforeOutput);
+    }
+  }
+
+  /** Whether the step's rows reach an output with a key, and no total or top-N dates them anew. */
+  boolean reachesAnOutput(PlanStep step) {
+    return beforeOutputs.contains(identities.of(step));
   }
 
   private void add(PlanStep step, boolean wanted) {

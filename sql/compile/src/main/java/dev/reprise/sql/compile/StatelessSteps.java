@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.sql.compile.flow.KeyedOutput;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -57,7 +58,9 @@ record StatelessSteps(Translation translation) {
     Table changes = filters && exact ? filteredChanges(calc) : null;
     RowFlow in =
         inputKey != null && !inputKey.contains(-1) && (!filters || changes != null)
-            ? translation.upserts(calc.input(), inputKey)
+            ? filters
+                ? translation.upsertsWithOldRows(calc.input(), inputKey)
+                : translation.upserts(calc.input(), inputKey)
             : translation.translate(calc.input());
     if (exact) {
       refuseVarying(
@@ -69,14 +72,20 @@ record StatelessSteps(Translation translation) {
     if (inputKey == null || changes == null || !in.upserts()) {
       return calc(calc, in, in.row().values("r"));
     }
+    KeyedOutput output = translation.keyedOutput();
     String passed =
-        "Changelogs.filter(%s, %s, %s, %s, r -> %s)"
+        "new UpsertFilter<%s>(r -> %s, %s, %s, %s).of(%s, %s, %s)"
             .formatted(
-                RowKey.keyBy(in, List.copyOf(inputKey)),
-                translation.operator("filter", "each key's row, if it has passed"),
+                in.row().name(),
+                translation.expressions(in.row().values("r")).isTrue(calc.condition()),
+                changes.hasExactChanges()
+                    || (changes.hasKeyedChanges()
+                        && Boolean.FALSE.equals(translation.settings().repeatsChanges())),
                 changes.changes() == Table.Changes.UPSERTS ? translation.ttl() : "StateTtl.NONE",
-                in.row().token(),
-                translation.expressions(in.row().values("r")).isTrue(calc.condition()));
+                output != null && output.hasOneInsert(),
+                RowKey.keyBy(in, List.copyOf(inputKey)),
+                translation.operator("filter", "each key's last row, and whether it has passed"),
+                in.row().token());
     return calc(
         new PlanStep.Calc(calc.origin(), calc.input(), Rex.TRUE, calc.values(), calc.names()),
         translation.flow(in.row(), passed).withRoles(in.roles(), null).asUpserts(true),
@@ -96,6 +105,26 @@ record StatelessSteps(Translation translation) {
 
   /** {@code columns} are the input's, from its record in {@code r}. */
   RowFlow calc(PlanStep.Calc calc, RowFlow in, List<JavaValue> columns) {
+    KeyedOutput output = in.updates() ? translation.keyedOutput() : null;
+    boolean byKey = output != null && output.deletesByKey(in);
+    return calc(calc, in, columns, output != null, byKey ? UniqueKey.of(calc) : null);
+  }
+
+  /** The step that makes the rows of an upsert table with this key. */
+  RowFlow last(PlanStep.Calc calc, RowFlow in, List<Integer> key) {
+    return calc(calc, in, in.row().values("r"), in.updates(), in.updates() ? Set.copyOf(key) : null);
+  }
+
+  /**
+   * @param unseen whether a retraction may be of a row that the step has not had
+   * @param key the result's columns that are enough for a deletion, if any are
+   */
+  private RowFlow calc(
+      PlanStep.Calc calc,
+      RowFlow in,
+      List<JavaValue> columns,
+      boolean unseen,
+      @Nullable Set<Integer> key) {
     List<RexCall> watermarks = CurrentWatermark.callsIn(calc);
     if (!watermarks.isEmpty()) {
       for (RexCall call : watermarks) {
@@ -119,7 +148,8 @@ record StatelessSteps(Translation translation) {
     for (int i = 0; i < values.size(); i++) {
       RexNode value = calc.values().get(i);
       String name = calc.names().get(i);
-      fields.add(new Field(name, SqlTypes.nullable(value.getType(), values.get(i).isNullable())));
+      boolean optional = values.get(i).isNullable() || (key != null && !key.contains(i));
+      fields.add(new Field(name, SqlTypes.nullable(value.getType(), optional)));
 
       TimeRole role = role(value, calc.input(), in);
       if (role != null) {
@@ -128,25 +158,32 @@ record StatelessSteps(Translation translation) {
     }
     RowClass row = translation.source().record(fields, in.updates());
     String rows = steady(in, PlanStep.concat(calc.values(), List.of(calc.condition())));
-    String kept =
-        calc.condition().isAlwaysTrue()
-            ? rows
-            : "%s.filter(r -> %s)".formatted(rows, expressions.isTrue(calc.condition()));
+    String test = calc.condition().isAlwaysTrue() ? "true" : expressions.isTrue(calc.condition());
+    String kept = calc.condition().isAlwaysTrue() ? rows : "%s.filter(r -> %s)".formatted(rows, test);
     List<JavaValue> fitted =
         IntStream.range(0, values.size())
             .mapToObj(i -> inClassOf(values.get(i), fields.get(i)))
             .toList();
     boolean same = row.name().equals(in.row().name()) && values.equals(in.row().values("r"));
+    String type = DatedCode.token(row, in.dated());
+    String result = DatedCode.derived(row, in.dated(), fitted, in);
+    String code = same ? kept : "%s.map(%s, r -> %s)".formatted(kept, type, result);
+    if (unseen && !code.equals(rows)) {
+      List<String> ofKey =
+          IntStream.range(0, fitted.size())
+              .mapToObj(i -> key != null && key.contains(i) ? fitted.get(i).code() : "null")
+              .toList();
+      code =
+          "%s.flatMap(%s, (r, out) -> { if (r.weight() < 0) UnseenRows.project(r.weight(), out, () -> %s ? %s : null, %s); else if (%3$s) out.emit(%4$s); })"
+              .formatted(
+                  rows,
+                  type,
+                  "(" + test + ")",
+                  result,
+                  key == null ? "null" : "() -> " + DatedCode.derived(row, in.dated(), ofKey, in));
+    }
     return translation
-        .flow(
-            row,
-            same
-                ? kept
-                : "%s.map(%s, r -> %s)"
-                    .formatted(
-                        kept,
-                        DatedCode.token(row, in.dated()),
-                        DatedCode.derived(row, in.dated(), fitted, in)))
+        .flow(row, code)
         .withRoles(roles, in.window())
         .asUpserts(in.upserts())
         .asDated(in.dated());

@@ -1,5 +1,10 @@
 package dev.reprise.sql.compile;
 
+import java.util.stream.IntStream;
+import dev.reprise.sql.compile.code.RowClass;
+import java.util.IdentityHashMap;
+import dev.reprise.api.internal.PlanRule;
+import dev.reprise.sql.compile.flow.KeyedOutput;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -50,11 +55,17 @@ final class Translator implements Translation {
   final PipelineOutline outline = new PipelineOutline(this::functionsIn);
   private final JavaSource source;
   private final List<String> statements = new ArrayList<>();
+  private final Set<String> scanned = new HashSet<>();
   private final OperatorNames operatorNames = new OperatorNames();
   private final OperatorNames outputNames = new OperatorNames();
   private final StepIdentities identities = new StepIdentities();
   private final OrderNeeds orderNeeds = new OrderNeeds(identities);
   private final DateNeeds dateNeeds = new DateNeeds(identities);
+  private final UnseenNeeds unseenNeeds = new UnseenNeeds(identities);
+  
+  /** The variables of flows that have unseen rows, and the records that do for their other rows. */
+  private final Map<String, RowClass> withUnseenRows = new HashMap<>();
+
   private final Set<String> appending = new HashSet<>();
   private final Meanings meanings =
       new Meanings(
@@ -74,6 +85,7 @@ final class Translator implements Translation {
   private final VersionTables versionTables = new VersionTables();
   private final long shortestLifetimeMillis;
   private ScriptSettings settings;
+  private @Nullable KeyedOutput keyedOutput;
 
   private record NamedReader(String name, TableReader reader) {}
 
@@ -101,8 +113,19 @@ final class Translator implements Translation {
             .toList();
     split.forEach(it -> orderNeeds.add(it.steady()));
     split.forEach(it -> dateNeeds.add(it.steady()));
+    Map<InsertPlan, KeyedOutput> keyed = new IdentityHashMap<>();
+    for (VaryingColumns columns : split) {
+      InsertPlan insert = columns.steady();
+      var writer = new TableWriter("", insert.target(), this);
+      if (!insert.key().isEmpty() && !writer.forgets()) {
+        boolean alone = inserts.stream().filter(it -> it.target().equals(insert.target())).count() == 1;
+        keyed.put(insert, new KeyedOutput(UnseenNeeds.keepsKey(insert), writer.takesUpserts(), alone));
+        unseenNeeds.add(insert, writer.takesUpserts());
+      }
+    }
     for (VaryingColumns insert : split) {
       settings = insert.whole().settings();
+      keyedOutput = keyed.get(insert.steady());
       source.at(insert.whole().place(), () -> write(insert));
     }
   }
@@ -191,7 +214,7 @@ final class Translator implements Translation {
     }
     if (columns.last() != null) {
       PipelineOutline.Feed given = feed(rows);
-      rows = new StatelessSteps(this).calc(columns.last(), undated(rows), rows.row().values("r"));
+      rows = new StatelessSteps(this).last(columns.last(), undated(rows), key);
       feeds.put(rows.variable(), given);
       query = columns.whole().query();
     }
@@ -241,6 +264,45 @@ final class Translator implements Translation {
   }
 
   @Override
+  public RowFlow upsertsWithOldRows(PlanStep step, Set<Integer> key) {
+    RowFlow rows = upserts(step, key);
+    if (step instanceof PlanStep.Normalize it && isAcrossFolders(it)) {
+      return rows.upserts() ? requireNonNull(translated.get(identity(step, key, true))) : rows;
+    }
+    return (step instanceof PlanStep.Normalize it ? it.input() : step) instanceof PlanStep.Scan scan
+            && rows.upserts()
+        ? withOldRows(scan, rows)
+        : rows;
+  }
+
+  /** {@code upserts} are the scan's. */
+  private RowFlow withOldRows(PlanStep.Scan scan, RowFlow upserts) {
+    return hasOldRows(scan)
+        ? reader(scan).scanWithOldRows(scan).withRoles(upserts.roles(), null)
+        : upserts;
+  }
+
+  private boolean hasOldRows(PlanStep.Scan scan) {
+    return scan.table().hasKeyedChanges() && settings.follows(PlanRule.OLD_ROWS_ARE_PASSED_ON);
+  }
+
+  private TableReader reader(PlanStep.Scan scan) {
+    return requireNonNull(readers.get(scan.table())).reader;
+  }
+
+  @Override
+  public @Nullable KeyedOutput keyedOutput() {
+    return keyedOutputOf(underWay.element().step);
+  }
+
+  private @Nullable KeyedOutput keyedOutputOf(PlanStep step) {
+    return underWay.stream().allMatch(it -> UnseenNeeds.passesOn(it.step))
+            && UnseenNeeds.streamsBeneath(step).findAny().isPresent()
+        ? keyedOutput
+        : null;
+  }
+
+  @Override
   public RowFlow translate(PlanStep step) {
     return translate(step, null, true);
   }
@@ -251,13 +313,24 @@ final class Translator implements Translation {
   }
 
   @Override
+  public boolean datesItsResults() {
+    return settings.follows(PlanRule.JOINS_DATE_THEIR_RESULTS)
+        && dateNeeds.reachesAnOutput(underWay.element().step);
+  }
+
+  @Override
   public RowFlow undated(RowFlow flow) {
     if (!flow.dated()) {
       return flow;
     }
-    String changes = local(DatedCode.undated(flow));
-    feeds.put(changes, feed(flow));
-    return new RowFlow(changes, flow.row(), flow.roles(), flow.window(), flow.upserts(), false);
+    return derived(flow, flow.row(), DatedCode.undated(flow)).asDated(false);
+  }
+
+  /** What this code makes of a flow's records, with the same columns. */
+  private RowFlow derived(RowFlow flow, RowClass row, String code) {
+    String rest = local(code);
+    feeds.put(rest, feed(flow));
+    return new RowFlow(rest, row, flow.roles(), flow.window(), flow.upserts(), flow.dated());
   }
 
   @Override
@@ -272,12 +345,7 @@ final class Translator implements Translation {
 
   private RowFlow translate(PlanStep step, @Nullable Set<Integer> wanted, boolean exact) {
     Set<Integer> upsertKey = wanted != null && wanted.equals(UniqueKey.of(step)) ? wanted : null;
-    String identity =
-        identities.of(step)
-            + upsertKey
-            + (exact || !(step instanceof PlanStep.Calc))
-            + settings.zone()
-            + settings.stateTtl();
+    String identity = identity(step, upsertKey, exact);
     RowFlow flow = translated.get(identity);
     if (flow == null) {
       underWay.push(new Frame(step, new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>()));
@@ -286,6 +354,13 @@ final class Translator implements Translation {
       translated.put(identity, flow);
       if (!flow.updates()) {
         appending.add(identities.of(step));
+      }
+    }
+    RowClass whole = withUnseenRows.get(flow.variable());
+    if (whole != null && step instanceof PlanStep.Normalize it) {
+      KeyedOutput output = flow.upserts() ? null : keyedOutputOf(step);
+      if (output == null || !output.deletesByKey(flow)) {
+        flow = derived(flow, whole, UnseenNeeds.wholeRows(it, flow, whole, output));
       }
     }
     Frame consumer = underWay.peek();
@@ -299,6 +374,22 @@ final class Translator implements Translation {
     return flow;
   }
 
+  private String identity(PlanStep step, @Nullable Set<Integer> upsertKey, boolean exact) {
+    return identities.of(step)
+        + upsertKey
+        + (exact || !(step instanceof PlanStep.Calc))
+        + (UnseenNeeds.passesOn(step) && !keepsRows(step, upsertKey) ? keyedOutputOf(step) : null)
+        + settings.zone()
+        + settings.stateTtl();
+  }
+
+  /** Whether the step may be a filter of upserts, whose operator its outputs must share. */
+  private static boolean keepsRows(PlanStep step, @Nullable Set<Integer> upsertKey) {
+    return upsertKey != null
+        && step instanceof PlanStep.Calc it
+        && !requireNonNull(UniqueKey.of(it.input())).containsAll(Rex.used(List.of(it.condition())));
+  }
+
   private RowFlow dispatch(PlanStep step, @Nullable Set<Integer> upsertKey, boolean exact) {
     var stateless = new StatelessSteps(this);
     return switch (step) {
@@ -306,8 +397,7 @@ final class Translator implements Translation {
       case PlanStep.Calc it
           when it.input() instanceof PlanStep.Scan scan && takesRowsApart(scan) -> {
         RowFlow rows = translate(scan);
-        TableReader reader = requireNonNull(readers.get(scan.table())).reader;
-        yield stateless.calc(it, rows, reader.columns(scan));
+        yield stateless.calc(it, rows, reader(scan).columns(scan));
       }
       case PlanStep.Calc it -> stateless.calc(it, upsertKey, exact);
       case PlanStep.Shared it -> translate(it.input());
@@ -325,9 +415,13 @@ final class Translator implements Translation {
     };
   }
 
+  private static boolean isAcrossFolders(PlanStep.Normalize step) {
+    return step.need() == PlanStep.Normalize.Need.UNORDERED || !step.folders().isEmpty();
+  }
+
   private RowFlow normalize(PlanStep.Normalize step, boolean upsertsWillDo) {
-    boolean inFiles = step.need() == PlanStep.Normalize.Need.UNORDERED;
-    if (inFiles || !step.folders().isEmpty()) {
+    if (isAcrossFolders(step)) {
+      boolean inFiles = step.need() == PlanStep.Normalize.Need.UNORDERED;
       return acrossFolders(step, (PlanStep.Scan) step.input(), inFiles && upsertsWillDo);
     }
     RowFlow upserts = upserts(step.input(), new TreeSet<>(step.key()));
@@ -338,35 +432,55 @@ final class Translator implements Translation {
     if (step.onlyCorrects()) {
       correctRetractions.add(name);
     }
+    boolean unseen = unseenNeeds.givesUnseen(step);
+    if (unseen && step.input() instanceof PlanStep.Scan scan) {
+      upserts = withOldRows(scan, upserts);
+    }
     return flow(
             upserts.row(),
-            "Changelogs.normalize(%s, %s, %s, %s, %s)"
+            unseen ? upserts.row() : null,
+            "Changelogs.normalize(%s, %s, %s, %s, %s, %s)"
                 .formatted(
                     RowKey.keyBy(upserts, step.key()),
                     name,
                     step.onlyCorrects() ? "StateTtl.NONE" : ttl(),
                     upserts.row().token(),
-                    DatedCode.outgoing(upserts.row(), givesDates())))
+                    DatedCode.outgoing(upserts.row(), givesDates()),
+ unseen))
         .asDated(givesDates())
         .withRoles(upserts.roles(), null);
   }
 
   @Override
   public RowFlow withOrigins(PlanStep.Scan scan) {
-    return requireNonNull(readers.get(scan.table())).reader.scanWithOrigins(scan);
+    return reader(scan).scanWithOrigins(scan, false);
+  }
+
+  /** Notes that a flow has unseen rows, unless {@code whole} is null. */
+  private RowFlow flow(RowClass row, @Nullable RowClass whole, String code) {
+    RowFlow flow = flow(row, code);
+    if (whole != null) {
+      withUnseenRows.put(flow.variable(), whole);
+    }
+    return flow;
   }
 
   private RowFlow acrossFolders(PlanStep.Normalize step, PlanStep.Scan scan, boolean upserts) {
     RowFlow plain = translate(scan);
-    RowFlow changes = withOrigins(scan);
+    boolean unseen = unseenNeeds.givesUnseen(step);
+    RowFlow changes = reader(scan).scanWithOrigins(scan, unseen && hasOldRows(scan));
     List<JavaValue> values = changes.row().values("r");
     int columns = scan.fields().size();
     String name = operator("latest", "each key's row");
     correctRetractions.add(name);
     boolean dated = givesDates() && !upserts;
+    // Only these rows can hold a deletion that has nothing but its key.
+    RowClass row =
+        upserts || unseen ? source.record(changes.row().fields().subList(0, columns), true) : plain.row();
     return flow(
-            plain.row(),
-            "new FolderChanges<>(%s, r -> new FolderChanges.Origin(Arrays.asList(new Object[] {%s}), %s)).rows(%s, %s, %s, %s, r -> %s)"
+            row,
+            !unseen ? null : upserts ? row : plain.row(),
+            "new FolderChanges<>(%s, r -> new FolderChanges.Origin(Arrays.asList(new Object[] {%s}), %s)).rows(%s, %s, %s, %s, %s, r -> %s)"
                 .formatted(
                     changes.row().token(),
                     JavaSource.list(step.folders().stream().map(values::get).toList()),
@@ -374,8 +488,9 @@ final class Translator implements Translation {
                     RowKey.keyBy(changes, step.key()),
                     name,
                     upserts,
-                    DatedCode.outgoing(plain.row(), dated),
-                    plain.row().create(values.subList(0, columns), "1")))
+                    unseen,
+                    DatedCode.outgoing(row, dated),
+                    row.create(values.subList(0, columns), "1")))
         .withRoles(plain.roles(), null)
         .asDated(dated)
         .asUpserts(upserts);
@@ -397,6 +512,7 @@ final class Translator implements Translation {
         takesRowsApart(scan)
             ? flow(source.record(scan.fields(), false), input.reader.variable())
             : input.reader.scan(scan, upserts);
+    scanned.add(rows.variable());
     feeds.put(
         rows.variable(),
         new PipelineOutline.Feed(
@@ -544,6 +660,17 @@ final class Translator implements Translation {
     statements.add(source.marked("    " + code + ";"));
   }
 
+  /** A scan whose consumer has read the records in another way would still make its rows. */
+  private String usedStatements() {
+    String all = String.join("", statements);
+    return IntStream.range(0, statements.size())
+        .filter(it ->
+            !scanned.contains("v" + it)
+                || Pattern.compile("\\bv" + it + "\\b").matcher(all).results().count() > 1)
+        .mapToObj(statements::get)
+        .collect(joining());
+  }
+
   private List<String> neededColumns() {
     return columnsInUrls(
         "^iceberg:.*?[?&]columns=([^&]+)",
@@ -675,7 +802,7 @@ final class Translator implements Translation {
     """
         .formatted(
             imports,
-            String.join("", statements),
+            usedStatements(),
             settings.planVersion(),
             shortestLifetimeMillis,
             outline.partsCode(),

@@ -65,7 +65,7 @@ class UpsertOutputsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void aColumnThatVariesIsComputedAsItsRowIsWritten(int planVersion) {
     String script =
         TABLES.formatted(UPSERTS, UPSERTS)

@@ -5,7 +5,19 @@ package dev.reprise.sql.runtime;
  * a flow that only appends don't implement this.
  */
 public interface Weighted<R> {
-  /** 1 for an insertion, and -1 for a retraction. */
+  /** The weight of a row that replaces one which its change does not show. */
+  int REPLACES_UNKNOWN = 2;
+
+  /** The weight of an update's old row, which the script may never have had. */
+  int UNSEEN_OLD = -2;
+
+  /** The weight of a deleted row that the script has not had. Only its key can be trusted. */
+  int UNSEEN_DELETED = -3;
+
+  /**
+   * 1 for an insertion, and -1 for a retraction. The other weights occur only between a keyed change
+   * stream and a keyed output, which may have rows that the script has not written.
+   */
   int weight();
 
   R withWeight(int weight);

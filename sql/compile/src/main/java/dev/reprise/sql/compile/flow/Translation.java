@@ -32,6 +32,9 @@ public interface Translation {
   /** Whether a later operator needs the dates of the rows of the step that is being translated. */
   boolean givesDates();
 
+  /** Whether it must give dates even if it gets none, since a keyed output keeps its live rows. */
+  boolean datesItsResults();
+
   /** A flow's changes as plain rows, for a consumer in which nothing expires. */
   RowFlow undated(RowFlow flow);
 
@@ -49,6 +52,12 @@ public interface Translation {
    * followed by its replacement, and says so with {@link RowFlow#upserts}.
    */
   RowFlow upserts(PlanStep step, Set<Integer> key);
+
+  /** As {@link #upserts}, but if it can, an update says what it replaces, for an UpsertFilter. */
+  RowFlow upsertsWithOldRows(PlanStep step, Set<Integer> key);
+
+  /** The output that gets the rows of the step that is being translated, if it is such a one. */
+  @Nullable KeyedOutput keyedOutput();
 
   /**
    * The changes of a folder's scan, which must have been translated, with three more columns: the

@@ -54,7 +54,7 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
     // Under a condition that varies, a renewal would find other partners than its row did.
     boolean dated =
         t.givesDates()
-            && (sides.left().dated() || sides.right().dated())
+            && (sides.left().dated() || sides.right().dated() || (updates && t.datesItsResults()))
             && Rex.varying(step.condition()).isEmpty();
     ResultRow result = sides.result(step.fields(), step.type(), updates);
     return t.flow(

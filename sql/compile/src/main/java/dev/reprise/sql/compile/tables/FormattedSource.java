@@ -204,15 +204,28 @@ final class FormattedSource implements RecordSource {
   }
 
   private String fingerprint(JavaValue wire) {
+    return "Long.valueOf(FolderChanges.fingerprint(Arrays.asList(new Object[] {%s})))"
+        .formatted(JavaSource.list(besideTheKey(wire)));
+  }
+
+  private List<JavaValue> besideTheKey(JavaValue wire) {
     List<String> key =
         table.primaryKey().stream().map(it -> table.stored().get(it).name().text()).toList();
-    List<JavaValue> others =
-        IntStream.range(0, rows.row.fields().size())
-            .filter(it -> !key.contains(rows.row.fields().get(it).name()))
-            .mapToObj(it -> rows.row.get(wire.code(), it))
-            .toList();
-    return "Long.valueOf(FolderChanges.fingerprint(Arrays.asList(new Object[] {%s})))"
-        .formatted(JavaSource.list(others));
+    return IntStream.range(0, rows.row.fields().size())
+        .filter(it -> !key.contains(rows.row.fields().get(it).name()))
+        .mapToObj(it -> rows.row.get(wire.code(), it))
+        .toList();
+  }
+
+  /** The condition that the record is an update whose old row has more than its key, or has not. */
+  String updates(boolean withOldRow) {
+    DebeziumEnvelope change = Objects.requireNonNull(envelope);
+    List<JavaValue> old = besideTheKey(change.get(value(), "before"));
+    return "\"u\".equals(%s) && %s(%s)"
+        .formatted(
+            change.get(value(), "op"),
+            withOldRow ? "" : "!",
+            old.isEmpty() ? "true" : old.stream().map(it -> it + " != null").collect(joining(" || ")));
   }
 
   private String value() {

@@ -136,14 +136,19 @@ public final class TableReader {
 
   /** {@code upserts} is whether the consumer keeps only the latest row of each primary key. */
   public RowFlow scan(PlanStep.Scan scan, boolean upserts) {
-    return rows(scan, upserts, List.of(), List.of(List.of(), List.of()));
+    return rows(scan, upserts, false, List.of(), List.of(List.of(), List.of()));
+  }
+
+  /** Upserts in which an update says what it replaces, by the weights of {@code Weighted}. */
+  public RowFlow scanWithOldRows(PlanStep.Scan scan) {
+    return rows(scan, true, true, List.of(), List.of(List.of(), List.of()));
   }
 
   /**
    * A folder's changes as upserts, with four more columns: the file, the time, the row and the
    * place of {@code FolderChanges.Origin}.
    */
-  public RowFlow scanWithOrigins(PlanStep.Scan scan) {
+  public RowFlow scanWithOrigins(PlanStep.Scan scan, boolean oldRows) {
     var source = (FormattedSource) records;
     JavaValue time = source.timeOfChange();
     boolean byTime = table.ordersFilesByTime(translation.settings());
@@ -153,6 +158,7 @@ public final class TableReader {
     return rows(
         scan,
         true,
+        oldRows,
         List.of(
             new Field(Scripted.OPTIONAL_FIELD + "file", time.type()),
             new Field("change_time", time.type()),
@@ -163,7 +169,7 @@ public final class TableReader {
 
   /** {@code addedValues} has the values of the {@code added} columns in each kind of change. */
   private RowFlow rows(
-      PlanStep.Scan scan, boolean upserts, List<Field> added, List<List<JavaValue>> addedValues) {
+      PlanStep.Scan scan, boolean upserts, boolean oldRows, List<Field> added, List<List<JavaValue>> addedValues) {
     if (table.changes() == Table.Changes.RETRACTIONS && table.primaryKey().isEmpty()) {
       refuseMetadataOfChanges(scan);
     }
@@ -183,17 +189,28 @@ public final class TableReader {
     var body = new StringJoiner(" ");
     Iterator<List<JavaValue>> more = addedValues.iterator();
     for (RecordSource.Change change : records.changes(scan, upserts)) {
-      List<JavaValue> values = checked(change, isTombstone(change) ? fields : declared);
-      body.add(
-          "if (%s) out.emit(%s);"
-              .formatted(
-                  change.condition(),
-                  row.create(
-                      PlanStep.concat(values, more.next()), change.retracts() ? "-1" : "1")));
+      List<JavaValue> values =
+          PlanStep.concat(checked(change, isTombstone(change) ? fields : declared), more.next());
+      String emit = "if (%s) out.emit(%s);";
+      if (!oldRows) {
+        body.add(
+            emit.formatted(change.condition(), row.create(values, change.retracts() ? "-1" : "1")));
+      } else if (change.retracts()) {
+        body.add(emit.formatted(change.condition(), row.create(values, "-1")))
+            .add("else")
+            .add(emit.formatted(updates(true), row.create(values, "Weighted.UNSEEN_OLD")));
+      } else {
+        String weight = updates(false) + " ? Weighted.REPLACES_UNKNOWN : 1";
+        body.add(emit.formatted(change.condition(), row.create(values, weight)));
+      }
     }
     return translation
         .flow(row, "%s.flatMap(%s, (r, out) -> { %s })".formatted(variable, row.token(), body))
         .asUpserts(row.weighted() && (upserts || tombstones));
+  }
+
+  private String updates(boolean withOldRow) {
+    return ((FormattedSource) records).updates(withOldRow);
   }
 
   private void refuseMetadataOfChanges(PlanStep.Scan scan) {

@@ -89,18 +89,21 @@ public final class TableWriter {
         String complaint =
             "%s.%s is NOT NULL, but was given NULL; SET 'table.exec.sink.not-null-enforcer' = 'DROP' leaves such rows out"
                 .formatted(table.name(), column.name().text());
-        // A deletion by key need have no other column.
-        boolean optional =
-            rows.updates()
-                && takesUpserts()
-                && !table.primaryKey().contains(table.stored().indexOf(column));
-        tests.add(
-            "(%s%s != null)"
-                .formatted(
-                    optional ? "r.weight() < 0 || " : "",
-                    translation.settings().dropsNulls()
-                        ? value.code()
-                        : TableReader.notNull(value, complaint)));
+        String test =
+            (translation.settings().dropsNulls()
+                    ? value.code()
+                    : TableReader.notNull(value, complaint))
+                + " != null";
+        if (rows.updates() && !table.primaryKey().isEmpty()) {
+          // A deletion by key need have no other column, and one that lacks its key finds no row.
+          test =
+              table.primaryKey().contains(table.stored().indexOf(column))
+                  ? "UnseenRows.is(r.weight()) ? %s != null : %s".formatted(value, test)
+                  : (takesUpserts() ? "r.weight() < 0" : "UnseenRows.is(r.weight())")
+                      + " || "
+                      + test;
+        }
+        tests.add("(" + test + ")");
       }
     }
     return tests.isEmpty()

@@ -38,6 +38,7 @@ final class ExpiringKeys<K, I, T, S, O, D> {
   private KeyedFlow.OnRecord<T, S, O> results = (_, _, _) -> {};
   private @Nullable BiConsumer<T, KeyState<S>> restore;
   private KeyedFlow.@Nullable OnTimer<K, S, O> onTimer;
+  private @Nullable RowDeadlines deadlines;
 
   ExpiringKeys(
       Incoming<K, I, T> input,
@@ -76,6 +77,12 @@ final class ExpiringKeys<K, I, T, S, O, D> {
    */
   ExpiringKeys<K, I, T, S, O, D> restoring(@Nullable BiConsumer<T, KeyState<S>> fromOneRow) {
     restore = fromOneRow;
+    return this;
+  }
+
+  /** Has the dates noted of each row that comes with some. Their field must expire with the value. */
+  ExpiringKeys<K, I, T, S, O, D> noting(RowDeadlines ofRows) {
+    deadlines = ofRows;
     return this;
   }
 
@@ -120,6 +127,9 @@ final class ExpiringKeys<K, I, T, S, O, D> {
       held = new Term(dates.former(), 0);
     }
     var change = new Change(held, next(held, dates, now), dates.written(), out);
+    if (deadlines != null && given != null && !given.equals(Dates.REPEAT)) {
+      deadlines.note(row, given, state);
+    }
     boolean renewed = false;
     if (!dates.renews()) {
       onRow.handle(row, state, change);

@@ -93,11 +93,14 @@ public final class FolderChanges<C extends Weighted<C>> {
    *
    * @param changes has an update as its new row alone
    * @param upserts whether to leave out the retraction of a row that is replaced
+   * @param givesUnseen whether to give the retractions of {@link UnseenRows} too. Among upserts, a
+   *     deletion is given anyway
    */
   public <K, R extends Weighted<R>, D> Flow<D> rows(
       KeyedFlow<K, C> changes,
       String name,
       boolean upserts,
+      boolean givesUnseen,
       Outgoing<R, D> results,
       Function<C, R> rowOf) {
     return changes
@@ -106,7 +109,16 @@ public final class FolderChanges<C extends Weighted<C>> {
             name,
             type,
             results.type(),
-            (change, state, out) -> {
+            (given, state, out) -> {
+              boolean unseen = state.get() == null;
+              if (unseen && given.weight() < 0 && (upserts || givesUnseen)) {
+                R gone = rowOf.apply(given).withWeight(given.weight());
+                out.emit(results.record().of(upserts ? gone : UnseenRows.marked(gone), null));
+              }
+              if (UnseenRows.is(given.weight())) {
+                return;
+              }
+              C change = given.withWeight(Integer.signum(given.weight()));
               List<ChangeRun<C>> runs = take(state);
               C before = state.get();
               ChangeRun.Verdict<C> verdict = store(with(change, runs), state);
@@ -128,7 +140,8 @@ public final class FolderChanges<C extends Weighted<C>> {
                 out.emit(results.record().of(old.withWeight(-1), null));
               }
               if (now != null) {
-                out.emit(results.record().of(now, null));
+                R shown = unseen && upserts ? now.withWeight(given.weight()) : now;
+                out.emit(results.record().of(shown, null));
               }
             },
             (_, _, _) -> {

@@ -39,8 +39,8 @@ public final class RegularJoin {
       Outgoing<O, D> results) {
     boolean dated = lefts.rows.dated() || rights.rows.dated();
     StateTtl ttl = lifetime.dated(dated);
-    SideRows<L> leftRows = rows("left", lefts, rule, dated, ttl);
-    SideRows<R> rightRows = rows("right", rights, rule.mirrored(), dated, ttl);
+    SideRows<L> leftRows = rows("left", lefts, rule, dated, results.dated(), ttl);
+    SideRows<R> rightRows = rows("right", rights, rule.mirrored(), dated, results.dated(), ttl);
     var left = new Side<>(lefts, leftRows.current(), rightRows.current(), rule, ttl, results);
     var right =
         new Side<>(rights, rightRows.current(), leftRows.current(), rule.mirrored(), ttl, results);
@@ -66,9 +66,9 @@ public final class RegularJoin {
   }
 
   private static <R> SideRows<R> rows(
-      String name, Input<?, ?, R> input, JoinRule<R, ?, ?> rule, boolean dated, StateTtl ttl) {
+      String name, Input<?, ?, R> input, JoinRule<R, ?, ?> rule, boolean dated, boolean givesDates, StateTtl ttl) {
     return new SideRows<>(
-        JoinedRows.of(name, rule.leftType(), isCounted(rule), ttl, dated),
+        JoinedRows.of(name, rule.leftType(), isCounted(rule), ttl, dated || givesDates),
         DatedRows.of(name, rule.leftType(), ttl),
         input.rows.dated() || (dated && isCounted(rule)),
         input.rows.graceMillis(ttl));

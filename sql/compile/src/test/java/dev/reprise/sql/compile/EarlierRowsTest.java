@@ -1,0 +1,256 @@
+package dev.reprise.sql.compile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.reprise.api.Message;
+import dev.reprise.junit.TestPipeline;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A keyed output is loaded with the first part of a table's random history, and a script gets the
+ * rest, perhaps with pauses in which its state expires. The output must end as the query over the
+ * table's last rows does. -Dseeds=N tries more histories.
+ */
+class EarlierRowsTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String TOPIC =
+      "'topic' = 't', 'properties.bootstrap.servers' = 'broker.invalid:1', ";
+  private static final String UPSERTS =
+      TOPIC + "'connector' = 'upsert-kafka', 'key.format' = 'json', 'value.format' = 'json'";
+  private static final String CHANGES =
+      TOPIC
+          + "'connector' = 'kafka', 'scan.startup.mode' = 'earliest-offset', 'format' ="
+          + " 'debezium-json'";
+  private static final String FILES =
+      "'connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json'";
+  private static final String LIFETIME = "SET 'table.exec.state.ttl' = '1 min';";
+  private static final String REPEATS = "SET 'table.exec.source.cdc-events-duplicate' = '%s';";
+
+  /** {@code terse} is whether some old rows have only their key. */
+  private enum Input {
+    EXACT(REPEATS.formatted(false), CHANGES, false),
+    TOPIC("", CHANGES, false),
+    TERSE_TOPIC("", CHANGES, true),
+    EXPIRING_TOPIC(LIFETIME + REPEATS.formatted(true), CHANGES, false),
+    FOLDER("", FILES, false),
+    TERSE_FOLDER(LIFETIME, FILES, true),
+    EXPIRING_UPSERTS(LIFETIME, UPSERTS, true);
+
+    final String settings;
+    final String options;
+    final boolean terse;
+
+    Input(String settings, String options, boolean terse) {
+      this.settings = settings;
+      this.options = options;
+      this.terse = terse;
+    }
+  }
+
+  private record Row(int k, int v) {}
+
+  private enum Query {
+    COPY("SELECT id, n FROM t", Row::new),
+    COMPUTED("SELECT id, 60 / COALESCE(n + 1, 0) FROM t", (id, n) -> new Row(id, 60 / (n + 1))),
+    FILTERED(
+        "SELECT id, 12 / n FROM t WHERE n <> 0", (id, n) -> n == 0 ? null : new Row(id, 12 / n)),
+    OTHER_KEY(
+        "SELECT 10 * id + n, 12 / n FROM t WHERE n <> 0",
+        (id, n) -> n == 0 ? null : new Row(10 * id + n, 12 / n));
+
+    final String text;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    final BiFunction<Integer, Integer, @Nullable Row> model;
+
+    Query(String text, BiFunction<Integer, Integer, @Nullable Row> model) {
+      this.text = text;
+      this.model = model;
+    }
+  }
+
+  /** Where a change lacks its old row, only an output with the table's key can place it. */
+  static Stream<Arguments> scripts() {
+    List<Arguments> all = new ArrayList<>();
+    for (Input input : Input.values()) {
+      for (Query query : Query.values()) {
+        if (!input.terse || query != Query.OTHER_KEY) {
+          all.add(Arguments.of(input, query, false));
+        }
+        if (!input.terse || query == Query.COPY || query == Query.COMPUTED) {
+          all.add(Arguments.of(input, query, true));
+        }
+      }
+    }
+    return all.stream();
+  }
+
+  @ParameterizedTest
+  @MethodSource("scripts")
+  void theOutputEndsAsTheTableDoes(Input input, Query query, boolean writesChanges)
+      throws IOException {
+    SqlScript script = script(input, writesChanges, "INSERT INTO o " + query.text);
+    for (int seed = 0; seed < Integer.getInteger("seeds", 2); seed++) {
+      var random = new Random(seed);
+      Map<Integer, Integer> table = new TreeMap<>();
+      for (int i = 0; i < 60; i++) {
+        var _ = change(random, input, table, i);
+      }
+      Map<Integer, Integer> output = answer(query, table);
+      try (var test = TestPipeline.of(script).seed(seed).parallelism(3)) {
+        for (int i = 60; i < 120; i++) {
+          test.send("t", change(random, input, table, i));
+          if (random.nextInt(15) == 0) {
+            test.run().advanceClock(Duration.ofSeconds(random.nextInt(100)));
+          }
+        }
+        apply(test.finish().messages("o"), output);
+      }
+      assertThat(output).as("seed " + seed).isEqualTo(answer(query, table));
+    }
+  }
+
+  @Test
+  void aTotalOverTheSameRowsLosesNothingThatItNeverHad() {
+    SqlScript script =
+        script(Input.TOPIC, true, "INSERT INTO o SELECT * FROM t; SELECT SUM(n + id) FROM t");
+    try (var test = TestPipeline.of(script)) {
+      test.send("t", debezium("c", 1, null, 5, 0), debezium("d", 2, 3, null, 1));
+      assertThat(test.messages("o")).hasSize(2);
+      assertThat(test.lines("result")).containsExactly("+I[6]");
+    }
+  }
+
+  @Test
+  void aRepeatedDeletionSparesAnEqualRowOfAnotherKey() throws IOException {
+    try (var test =
+        TestPipeline.of(script(Input.TOPIC, false, "INSERT INTO o SELECT n, n FROM t"))) {
+      Message deletion = debezium("d", 1, 5, null, 1);
+      test.send("t", debezium("c", 1, null, 5, 0), deletion).run();
+      test.send("t", debezium("c", 2, null, 5, 2)).run().send("t", deletion);
+      assertThat(apply(test.messages("o"), new TreeMap<>())).isEqualTo(Map.of(5, 5));
+    }
+  }
+
+  @Test
+  void aRowThatNeverPassedIsNotDeleted() {
+    try (var test =
+        TestPipeline.of(script(Input.TOPIC, false, "INSERT INTO o " + Query.FILTERED.text))) {
+      test.send("t", debezium("c", 1, null, 0, 0), debezium("u", 2, 0, 0, 1));
+      assertThat(test.send("t", debezium("d", 2, 0, null, 2)).messages("o")).isEmpty();
+    }
+  }
+
+  /** The order's copy in the join expires, while the other side keeps the output's state alive. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t LEFT JOIN u ON u.id = t.id",
+        "t LEFT JOIN u ON u.id = t.id / 7 + 1",
+        "t LEFT JOIN u ON u.id = t.id LEFT JOIN u w ON w.id = u.n"
+      })
+  void aDeletedRowDoesNotReturnInAnOldForm(String join) throws IOException {
+    for (String output : List.of(UPSERTS, CHANGES)) {
+      SqlScript script =
+          SqlScript.of(
+              LIFETIME
+                  + REPEATS.formatted(false)
+                  + tables(CHANGES, output)
+                  + "CREATE TABLE u LIKE t; INSERT INTO o SELECT t.id, t.n + COALESCE(u.n, 0) FROM "
+                  + join);
+      try (var test = TestPipeline.of(script)) {
+        test.send("t", debezium("c", 1, null, 1, 0)).run().advanceClock(Duration.ofSeconds(45));
+        test.send("u", debezium("c", 1, null, 50, 1)).run().advanceClock(Duration.ofSeconds(45));
+        test.send("t", debezium("u", 1, 1, 2, 2));
+        assertThat(apply(test.messages("o"), new TreeMap<>())).isEqualTo(Map.of(1, 52));
+        test.advanceClock(Duration.ofSeconds(2)).send("t", debezium("d", 1, 2, null, 3));
+        assertThat(apply(test.messages("o"), new TreeMap<>())).isEmpty();
+      }
+    }
+  }
+
+  private static SqlScript script(Input input, boolean writesChanges, String statements) {
+    return SqlScript.of(
+        input.settings + tables(input.options, writesChanges ? CHANGES : UPSERTS) + statements);
+  }
+
+  private static String tables(String input, String output) {
+    return """
+    CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, n INT NOT NULL) WITH (%s);
+    CREATE TABLE o (k INT PRIMARY KEY NOT ENFORCED, v INT NOT NULL) WITH (%s);
+    """
+        .formatted(input, output);
+  }
+
+  private static Map<Integer, Integer> answer(Query query, Map<Integer, Integer> table) {
+    Map<Integer, Integer> rows = new TreeMap<>();
+    table.forEach((id, n) -> {
+      Row row = query.model.apply(id, n);
+      if (row != null) {
+        rows.put(row.k, row.v);
+      }
+    });
+    return rows;
+  }
+
+  private static Map<Integer, Integer> apply(List<Message> messages, Map<Integer, Integer> rows)
+      throws IOException {
+    for (Message message : messages) {
+      JsonNode value = message.value() == null ? JSON.nullNode() : JSON.readTree(message.value());
+      JsonNode v = (value.has("op") ? value.path("after") : value).path("v");
+      rows.compute(
+          JSON.readTree(message.key()).path("k").asInt(), (_, _) -> v.isInt() ? v.asInt() : null);
+    }
+    return rows;
+  }
+
+  private static Message change(Random random, Input input, Map<Integer, Integer> table, int time) {
+    int id = random.nextInt(30);
+    Integer before = table.get(id);
+    Integer after = before != null && random.nextInt(3) == 0 ? null : random.nextInt(3);
+    table.compute(id, (_, _) -> after);
+    if (input.options.equals(UPSERTS)) {
+      return message(id, after == null ? null : row(id, after));
+    }
+    String op = before == null ? "c" : after == null ? "d" : "u";
+    return debezium(op, id, input.terse && random.nextBoolean() ? null : before, after, time);
+  }
+
+  private static Message debezium(
+      String op, int id, @Nullable Integer before, @Nullable Integer after, int time) {
+    String old = before == null && !op.equals("c") ? "{\"id\":" + id + "}" : row(id, before);
+    return message(
+        id,
+        "{\"op\":\"%s\",\"before\":%s,\"after\":%s,\"ts_ms\":%d}"
+            .formatted(op, old, row(id, after), time + 1));
+  }
+
+  private static String row(int id, @Nullable Integer n) {
+    return n == null ? "null" : "{\"id\":%d,\"n\":%d}".formatted(id, n);
+  }
+
+  private static Message message(int id, @Nullable String value) {
+    return new Message(
+        ("{\"id\":" + id + "}").getBytes(UTF_8),
+        value == null ? null : value.getBytes(UTF_8),
+        List.of(),
+        0);
+  }
+}
