@@ -56,7 +56,11 @@ public enum PlanRule {
 
   /** A regular join's results have dates on their way to an output with a key. */
   JOINS_DATE_THEIR_RESULTS(
-      3, "with a lifetime, a joined row that is deleted no longer returns in an old form");
+      3, "with a lifetime, a joined row that is deleted no longer returns in an old form"),
+
+  /** An operator that divides rows by another key takes and gives them with numbers. */
+  ORDER_SURVIVES_SHUFFLES(
+      3, "a key's rows stay in order through a deduplication, a join or an OVER by another key");
 
   /** The plan version of every script that release 0.6.0 or earlier compiled. */
   public static final int FIRST = 1;

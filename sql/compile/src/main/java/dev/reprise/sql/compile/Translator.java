@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.sql.compile.stateful.Reordering;
+import dev.reprise.sql.compile.flow.OrderNeed;
 import java.util.stream.IntStream;
 import dev.reprise.sql.compile.code.RowClass;
 import java.util.IdentityHashMap;
@@ -59,7 +61,7 @@ final class Translator implements Translation {
   private final OperatorNames operatorNames = new OperatorNames();
   private final OperatorNames outputNames = new OperatorNames();
   private final StepIdentities identities = new StepIdentities();
-  private final OrderNeeds orderNeeds = new OrderNeeds(identities);
+  private final OrderNeeds orderNeeds;
   private final DateNeeds dateNeeds = new DateNeeds(identities);
   private final UnseenNeeds unseenNeeds = new UnseenNeeds(identities);
   
@@ -99,6 +101,7 @@ final class Translator implements Translation {
   Translator(List<InsertPlan> inserts) {
     settings = inserts.getFirst().settings();
     source = new JavaSource(settings.planVersion());
+    orderNeeds = new OrderNeeds(identities, settings.follows(PlanRule.ORDER_SURVIVES_SHUFFLES));
     shortestLifetimeMillis =
         inserts.stream()
             .mapToLong(it -> it.settings().stateTtl().toMillis())
@@ -436,6 +439,8 @@ final class Translator implements Translation {
     if (unseen && step.input() instanceof PlanStep.Scan scan) {
       upserts = withOldRows(scan, upserts);
     }
+    String results = DatedCode.type(upserts.row(), givesDates());
+    upserts = new Reordering(this).inTurn(upserts, step.key(), step.key(), results, true);
     return flow(
             upserts.row(),
             unseen ? upserts.row() : null,
@@ -477,6 +482,14 @@ final class Translator implements Translation {
     // Only these rows can hold a deletion that has nothing but its key.
     RowClass row =
         upserts || unseen ? source.record(changes.row().fields().subList(0, columns), true) : plain.row();
+    RowFlow fed =
+        new Reordering(this)
+            .inTurn(
+                changes.withRoles(plain.roles(), null),
+                step.key(),
+                step.key(),
+                DatedCode.type(row, dated),
+                true);
     return flow(
             row,
             !unseen ? null : upserts ? row : plain.row(),
@@ -485,13 +498,13 @@ final class Translator implements Translation {
                     changes.row().token(),
                     JavaSource.list(step.folders().stream().map(values::get).toList()),
                     JavaSource.list(values.subList(columns, values.size())),
-                    RowKey.keyBy(changes, step.key()),
+                    RowKey.keyBy(fed, step.key()),
                     name,
                     upserts,
                     unseen,
                     DatedCode.outgoing(row, dated),
                     row.create(values.subList(0, columns), "1")))
-        .withRoles(plain.roles(), null)
+        .withRoles(fed.roles(), null)
         .asDated(dated)
         .asUpserts(upserts);
   }
@@ -629,7 +642,7 @@ final class Translator implements Translation {
   }
 
   @Override
-  public Set<Set<Integer>> orderedKeys() {
+  public Set<OrderNeed> orderNeeds() {
     return orderNeeds.of(underWay.element().step);
   }
 

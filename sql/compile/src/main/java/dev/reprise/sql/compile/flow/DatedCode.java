@@ -47,7 +47,12 @@ public final class DatedCode {
 
   /** The literal of the class whose records have such rows. */
   public static String token(RowClass row, boolean dated) {
-    return dated ? row.withDates() + ".class" : row.token();
+    return type(row, dated) + ".class";
+  }
+
+  /** The name of that class. */
+  public static String type(RowClass row, boolean dated) {
+    return dated ? row.withDates() : row.name();
   }
 
   /** Makes a record of these values, with the weight and the dates of a flow's {@code r}. */

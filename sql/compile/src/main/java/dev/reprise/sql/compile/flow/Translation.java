@@ -84,11 +84,8 @@ public interface Translation {
    */
   String orderingOperator(String kind, String work, String state);
 
-  /**
-   * The keys whose rows a later step or output needs in order. Each is given by those of its
-   * columns that the step which is being translated has.
-   */
-  Set<Set<Integer>> orderedKeys();
+  /** What later steps and outputs need of the order of the rows of the one that is translated. */
+  Set<OrderNeed> orderNeeds();
 
   /** Whether the step's watermark is 1 ms further back than its tables declare. */
   boolean holdsWatermarkBack(PlanStep step);

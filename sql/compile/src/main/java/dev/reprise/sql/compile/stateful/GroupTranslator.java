@@ -59,12 +59,20 @@ final class GroupTranslator {
                     () -> totals.type().get("a", 0) + " == 1", Accumulators.SEVERAL_ROWS))
             : totals.settlings();
     boolean dated = t.givesDates() && !upserts;
+    RowFlow fed =
+        new Reordering(t)
+            .inTurn(
+                input,
+                step.keys(),
+                Rex.range(0, keys.size()),
+                DatedCode.type(result.type(), dated),
+                updates);
     return t.flow(
             result.type(),
             "GroupAggregate.%s(%s, %s, %s, %s, %s, (r, a, kind) -> %s%s)"
                 .formatted(
                     !settlings.isEmpty() ? "settling" : updates ? "of" : "distinct",
-                    DatedCode.incoming(input, RowKey.keyBy(input, step.keys()), step.input()),
+                    DatedCode.incoming(input, RowKey.keyBy(fed, step.keys()), step.input()),
                     name,
                     t.ttl(),
                     totals,

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import java.util.HashSet;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.code.ExpressionCode;
@@ -65,6 +66,26 @@ record JoinSides(Translation t, RowFlow left, RowFlow right, RexNode condition) 
       }
     }
     return found;
+  }
+
+  /** Some columns of the results, and those that the condition makes equal to them. */
+  Set<Integer> withEquals(Set<Integer> columns) {
+    Set<Integer> all = new HashSet<>(columns);
+    for (Equality equality : equalities()) {
+      List<Integer> pair = List.of(Rex.column(equality.left), Rex.column(equality.right));
+      if (!pair.contains(-1) && pair.stream().anyMatch(columns::contains)) {
+        all.addAll(pair);
+      }
+    }
+    return all;
+  }
+
+  /** Whether results that agree in these columns have one value of each of the keys. */
+  boolean dividesOnlyBy(List<Equality> keys, Set<Integer> columns) {
+    return keys.stream()
+        .allMatch(it ->
+            columns.containsAll(Rex.used(List.of(it.left)))
+                || columns.containsAll(Rex.used(List.of(it.right))));
   }
 
   /** Outside UTC, the watermark of a TIMESTAMP says nothing of a TIMESTAMP_LTZ. */

@@ -57,13 +57,13 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
             && (sides.left().dated() || sides.right().dated() || (updates && t.datesItsResults()))
             && Rex.varying(step.condition()).isEmpty();
     ResultRow result = sides.result(step.fields(), step.type(), updates);
+    String name = t.operator("join", "all rows of both sides" + t.lifetime());
+    JoinSides fed = new Reordering(t).inTurn(sides, DatedCode.type(result.type(), dated), updates);
     return t.flow(
             result.type(),
             "RegularJoin.of(%s, %s, %s, %s, %s, %s)"
                 .formatted(
-                    input(true),
-                    input(false),
-                    t.operator("join", "all rows of both sides" + t.lifetime()),
+                    input(fed, true), input(fed, false), name,
                     sides.rule(step.type(), result),
                     t.ttl(),
                     DatedCode.outgoing(result.type(), dated)))
@@ -71,12 +71,12 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
   }
 
   /** The code of a {@code RegularJoin.Input}. */
-  private String input(boolean isLeft) {
+  private String input(JoinSides fed, boolean isLeft) {
     RowFlow side = isLeft ? sides.left() : sides.right();
     PlanStep from = isLeft ? step.left() : step.right();
     return "new RegularJoin.Input<>(%s, %s, %s)"
         .formatted(
-            DatedCode.incoming(side, sides.keyed(sides.equalities(), isLeft), from),
+            DatedCode.incoming(side, fed.keyed(sides.equalities(), isLeft), from),
             sides.canPair(isLeft),
             !side.updates() && UniqueKey.of(from) != null);
   }
@@ -138,6 +138,15 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
     var plain =
         new JoinSides(t, t.undated(sides.left()), t.undated(sides.right()), step.condition());
     List<JoinSides.Equality> keys = sides.equalities();
+    boolean interval = method.endsWith("interval");
+    // An outer interval join gives results from both rows and timers.
+    String name =
+        interval && step.type().isOuterJoin()
+            ? t.pacedOperator("join", state)
+            : t.operator("join", state);
+    if (interval) {
+      plain = new Reordering(t).inTurn(plain, result.type().name(), false);
+    }
     return t.flow(
         result.type(),
         "%s(%s, %s, %s, %s, %s)"
@@ -145,10 +154,7 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
                 method,
                 plain.keyed(keys, true),
                 plain.keyed(keys, false),
-                // An outer interval join gives results from both rows and timers.
-                method.endsWith("interval") && step.type().isOuterJoin()
-                    ? t.pacedOperator("join", state)
-                    : t.operator("join", state),
+name,
                 sides.rule(step.type(), result),
                 String.join(", ", more)));
   }

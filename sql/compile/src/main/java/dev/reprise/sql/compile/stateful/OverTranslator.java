@@ -55,29 +55,33 @@ final class OverTranslator {
                 byRows,
                 bounded ? step.preceding() + "L" : "OverAggregate.UNBOUNDED",
                 t.ttl());
-    String keyed = RowKey.keyBy(input, step.partition());
     String name =
         t.operator(
             "over",
             GroupTranslator.state(totals, "partition")
                 + (bounded ? ", and the rows of its frame" : t.lifetime()));
     if (input.has(time, TimeRole.EVENT_TIME)) {
-      return t.flow(
+      String keyed = RowKey.keyBy(input, step.partition());
+      RowFlow rows = t.flow(
               result.type(),
               "%s.byTime(%s, %s, %s, %s, (r, a, upToRow) -> %s)"
                   .formatted(
                       frame, keyed, name, input.dueAt(time), result.token(), result.inserted()))
           .withRoles(input.rolesWhenDue(time), null);
+      return new Reordering(t).ofTimers(rows, step.partition());
     } else if (!input.has(time, TimeRole.PROCESSING_TIME)) {
       throw input.noTime("the ORDER BY of OVER", time);
     } else if (bounded && !byRows) {
       throw SqlRefused.unsupported(Place.UNKNOWN, "a RANGE of processing time");
     }
+    RowFlow fed =
+        new Reordering(t)
+            .inTurn(input, step.partition(), step.partition(), result.type().name(), false);
     return t.flow(
             result.type(),
             "%s.byArrival(%s, %s, %s, (r, a, upToRow) -> %s)"
-                .formatted(frame, keyed, name, result.token(), result.inserted()))
-        .withRoles(input.roles(), input.window());
+                .formatted(frame, RowKey.keyBy(fed, step.partition()), name, result.token(), result.inserted()))
+        .withRoles(fed.roles(), input.window());
   }
 
   private static boolean hasNoFrame(PlanStep.Call call) {

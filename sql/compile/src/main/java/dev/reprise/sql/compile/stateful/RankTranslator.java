@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.DatedCode;
 import dev.reprise.sql.compile.flow.RowFlow;
@@ -43,12 +44,13 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
         step.rankName() == null && step.last() > 1 && step.first() == 1
             ? "%s.members(%s, %s, %s, (r, kind) -> %s%s)"
             : "%s.ranked(%s, %s, %s, (r, rank, kind) -> %s%s)";
+    String name = t.operator("top", kept() + " of each partition" + t.lifetime());
     return t.flow(
             result.type(),
             call.formatted(
                 topN(),
-                incoming(),
-                t.operator("top", kept() + " of each partition" + t.lifetime()),
+                incoming(inTurn(result.type(), true)),
+                name,
                 DatedCode.outgoing(result.type(), dated()),
                 skipping(),
                 result.ofKind(upserts)))
@@ -59,18 +61,20 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
   private RowFlow deduplicate() {
     boolean ascending = step.order().stream().noneMatch(PlanStep.Order::descending);
     if (step.order().isEmpty() || (ascending && isBy(TimeRole.PROCESSING_TIME))) {
+      String name = t.operator("first", "each key" + t.lifetime());
+      RowFlow fed = inTurn(input.row(), false);
       return numbered(
               "Deduplication.first(%s, %s, %s, %s, %s)"
                   .formatted(
-                      incoming(),
-                      t.operator("first", "each key" + t.lifetime()),
+                      incoming(fed),
+                      name,
                       t.ttl(),
                       input.row().token(),
                       DatedCode.outgoing(input.row(), dated())))
-          .withRoles(input.roles(), input.window());
+          .withRoles(fed.roles(), input.window());
     } else if (ascending && isBy(TimeRole.EVENT_TIME)) {
       int time = step.order().getFirst().column();
-      return numbered(
+      RowFlow results = numbered(
               "Deduplication.earliest(%s, %s, %s, %s, %s, %s)"
                   .formatted(
                       undated(),
@@ -80,15 +84,17 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
                       DatedCode.outgoing(input.row(), dated()),
                       input.dueAt(time)))
           .withRoles(input.rolesWhenDue(time), null);
+      return new Reordering(t).ofTimers(results, step.partition());
     }
     ResultRow result = result("1L", true);
     String replaces = OrderCode.precedes(input.row(), order(), laterWins());
+    String name = t.operator("top", "one row of each partition" + t.lifetime());
+    RowFlow fed = inTurn(result.type(), true);
     return t.flow(
             result.type(),
             "Deduplication.best(%s, %s, %s, %s, %s, %s, (r, kind) -> %s)"
                 .formatted(
-                    incoming(),
-                    t.operator("top", "one row of each partition" + t.lifetime()),
+                    incoming(fed), name,
                     t.ttl(),
                     input.row().token(),
                     replaces,
@@ -97,7 +103,7 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
         .asDated(dated())
         .withRoles(
             laterWins() && (isBy(TimeRole.PROCESSING_TIME) || isBy(TimeRole.EVENT_TIME))
-                ? input.roles()
+                ? fed.roles()
                 : Map.of(),
             input.window())
         .asUpserts(upserts);
@@ -179,8 +185,13 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
     return t.givesDates() && !upserts;
   }
 
-  private String incoming() {
-    return DatedCode.incoming(input, RowKey.keyBy(input, step.partition()), step.input());
+  private RowFlow inTurn(RowClass results, boolean updates) {
+    return new Reordering(t)
+        .inTurn(input, step.partition(), step.partition(), DatedCode.type(results, dated()), updates);
+  }
+
+  private String incoming(RowFlow fed) {
+    return DatedCode.incoming(fed, RowKey.keyBy(fed, step.partition()), step.input());
   }
 
   private String undated() {

@@ -95,7 +95,7 @@ final class TemporalJoinTranslator {
                 sides.expressions().isTrue(step.condition()),
                 step.type().isOuterJoin() ? "b = null" : "return null",
                 result.inserted());
-    return t.flow(
+    RowFlow results = t.flow(
             result.type(),
             "TemporalJoins.asOf(%s, %s, %s, %s, %s, %s)"
                 .formatted(
@@ -109,6 +109,7 @@ final class TemporalJoinTranslator {
             left.withArrivals(
                 Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay + lead == 0))),
             null);
+    return new Reordering(t).ofTimers(results, it -> sides.dividesOnlyBy(keys, it));
   }
 
   /** Stops the script if the order of a folder's files would misplace a change. */

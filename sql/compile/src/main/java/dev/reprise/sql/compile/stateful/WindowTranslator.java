@@ -47,13 +47,13 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
     } else if (spec.kind() == WindowSpec.Kind.CUMULATE) {
       return cumulating(step, totals);
     } else if (isSession() && totals.merges()) {
-      return sessions(step, totals);
+      return inOrder(step, sessions(step, totals));
     } else if (totals.merges()
         && role().exact()
         && !isZoned()
         && !input.updates()
         && spec.slideMillis() <= spec.sizeMillis()) {
-      return inPanes(step, totals);
+      return inOrder(step, inPanes(step, totals));
     }
     int start = input.row().fields().size();
     return GroupTranslator.inWindows(
@@ -62,6 +62,10 @@ record WindowTranslator(Translation t, RowFlow input, WindowSpec spec, int time)
         PlanStep.concat(step.keys(), Rex.range(start, start + 3)),
         step.calls(),
         step.fields());
+  }
+
+  private RowFlow inOrder(PlanStep.WindowAggregate step, RowFlow results) {
+    return new Reordering(t).ofTimers(results, Rex.range(0, step.keys().size()));
   }
 
   /** Gives each row once for each of its windows. */
