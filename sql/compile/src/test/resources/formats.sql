@@ -298,3 +298,10 @@ SELECT * FROM t;
 --> [1, null]
 --> [2, null]
 --> [3, FALSE]
+
+CREATE TABLE t (name STRING, n INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+SELECT * FROM t;
+-- plan version 1
+-- in: Name,n
+-- in: name,1
+--> [name, 1]

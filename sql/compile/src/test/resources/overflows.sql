@@ -109,4 +109,4 @@ SELECT DATE '9999-12-31' + INTERVAL '1' DAY > DATE '2027-01-01', TIME '23:00:00'
 
 -- plan version 1
 SELECT 2147483647 + 1, CAST(3000000000 AS INT), CAST(12.5 AS DECIMAL(3, 2))
---> [-2147483648, -1294967296, null]
+--> fails: 2147483648 does not fit INT at line 3, column 8; use a wider type

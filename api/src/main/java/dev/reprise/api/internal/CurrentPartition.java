@@ -3,7 +3,7 @@ package dev.reprise.api.internal;
 /**
  * Tells a script's code which partition of an input its record came from. That follows from the
  * task's log, so a replay is told the same. Only the steps that run in the input's own task may
- * ask, and only in a script whose plan version is later than the first.
+ * ask, and only on a node of release 0.7.0 or later.
  */
 public final class CurrentPartition {
   /** The id of a partition whose records are in no order, such as a range of files. */

@@ -28,8 +28,6 @@ public enum PlanRule {
       2,
       "a folder is listed once in its source.monitor-interval, where it used to be every second"),
 
-  /** Arithmetic, sums and casts whose result does not fit its type. */
-  OVERFLOW_STOPS(2, "an overflow stops the script, where it used to wrap or give NULL"),
   /** A user's aggregate with no GROUP BY, in a subquery or a join. */
   OWN_EMPTY_TOTALS(
       2,
@@ -40,7 +38,7 @@ public enum PlanRule {
       2, "a time is cut to its column's digits as it is read, where it used to keep more"),
   /** It names the columns in the stored plan, which release 0.6.0 would not heed. */
   CSV_HEADERS(
-      2, "a CSV file's header is passed over with any title above it, where they used to be rows"),
+      2, "a CSV file's header is always passed over, with any title above it"),
   /** It names the columns in the folder's URL, which release 0.6.0 would refuse. */
   PARQUET_BYTES(
       2, "a BYTES column gets the UTF-8 of Parquet's text, which used to be decoded as Base64"),

@@ -58,6 +58,7 @@ final class Translator implements Translation {
   private final JavaSource source;
   private final List<String> statements = new ArrayList<>();
   private final Set<String> scanned = new HashSet<>();
+  private final Set<String> checkedFolders = new HashSet<>();
   private final OperatorNames operatorNames = new OperatorNames();
   private final OperatorNames outputNames = new OperatorNames();
   private final StepIdentities identities = new StepIdentities();
@@ -521,6 +522,19 @@ final class Translator implements Translation {
   private RowFlow scan(PlanStep.Scan scan, boolean upserts) {
     NamedReader input = readers.computeIfAbsent(scan.table(), this::read);
     eventTimes.note(scan.table());
+    if (scan.table().needsFilesInOrder(settings)
+        && !scan.table().ordersFilesByTime(settings)
+        && underWay.stream().noneMatch(it -> it.step instanceof PlanStep.TemporalJoin)
+        && checkedFolders.add(input.name)) {
+      String name = operatorNames.beside(input.name, "files");
+      outline.addOrdering(
+          name,
+          scan.table().place(),
+          "check that each key's changes are read in order",
+          "when each key's latest change was sent");
+      askOnlyWhetherLate.add(JavaSource.quote(name));
+      input.reader.requireFileOrder(scan, JavaSource.quote(name));
+    }
     RowFlow rows =
         takesRowsApart(scan)
             ? flow(source.record(scan.fields(), false), input.reader.variable())

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,6 +104,31 @@ class FolderChangesModelTest {
     order = (_, place) -> "\"ts_ms\":%s,\"source\":{\"lsn\":%d}".formatted(time, place);
     snapshots = false;
     theTableEndsAsItsHistoryDoes(layout, 2, "v");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true", "3, true"})
+  void theFirstPlanVersionStopsAtAnOlderChangeThatStaysLast(long time, boolean inOrder) {
+    SqlScript script =
+        SqlScript.of(
+            """
+            CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, v INT)
+              WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+            SELECT * FROM t
+            """,
+            1);
+    BiFunction<Integer, Long, Message> put =
+        (v, at) -> Message.of(change(1, "c", null, new Row(v, 0), at).getBytes(UTF_8));
+    try (var test = TestPipeline.of(script).partitions("t", 2)) {
+      test.send("t", 0, List.of(put.apply(2, 2L))).run();
+      test.send("t", 1, List.of(put.apply(1, 1L), put.apply((int) time, time)));
+      if (inOrder) {
+        assertThat(ScriptCasesTest.folded(test.finish().lines("result")))
+            .containsExactly("[1, " + time + "]");
+      } else {
+        assertThatThrownBy(test::finish).hasMessageContaining("do not sort by time");
+      }
+    }
   }
 
   /** The first number in each grows from 10 to 110, and so gains a digit. The second shrinks. */

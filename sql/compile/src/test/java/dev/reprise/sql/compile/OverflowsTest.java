@@ -261,12 +261,13 @@ class OverflowsTest {
   }
 
   @Test
-  void theFirstPlanVersionWrapsAndItsStateCarriesOn() {
+  void theFirstPlanVersionStopsTooAndItsStateCarriesOn() {
     String text =
         "CREATE TABLE t (id INT, v BIGINT) %s; SELECT SUM(v) FROM (SELECT id, LAST_VALUE(v) AS v FROM t GROUP BY id)"
             .formatted(in("csv"));
-    assertThat(run(SqlScript.of(text, 1), "1,1\n2," + Long.MAX_VALUE))
-        .containsExactly(Long.toString(Long.MIN_VALUE));
+    assertThat(run(SqlScript.of(text, 1), "1,1\n2," + Long.MAX_VALUE)).containsExactly(STOPS);
+    assertThat(run(SqlScript.of(text.replace("SUM(v)", "v * 2"), 1), "1," + Long.MAX_VALUE))
+        .containsExactly(STOPS);
     try (var test = TestPipeline.of(SqlScript.of(text, 1))) {
       test.sendLines("t", "1,5")
           .run()

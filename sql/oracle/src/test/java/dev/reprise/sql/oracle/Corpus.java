@@ -33,8 +33,8 @@ final class Corpus {
       """;
 
   /**
-   * The expressions in which Flink wraps a number around, or makes NULL of it, as only the first
-   * plan version does. The newest is asked about numbers that stay in range.
+   * The expressions in which Flink wraps a number around, or makes NULL of it, where a script
+   * stops. They are asked about numbers that stay in range.
    */
   private static final Set<String> OVERFLOWING =
       Set.of("arithmetic", "decimals", "rounding", "casts-of-numbers");
@@ -56,9 +56,6 @@ final class Corpus {
     blocks("expressions.sql")
         .forEach((name, text) -> {
           String query = text.lines().collect(joining(",\n", "SELECT id,\n", " FROM v"));
-          if (OVERFLOWING.contains(name)) {
-            questions.add(new Question(name + FIRST_PLAN, extreme, query, query, PlanRule.FIRST));
-          }
           questions.add(new Question(name, OVERFLOWING.contains(name) ? moderate : extreme, query));
         });
     questions.addAll(Spellings.questions(dir));

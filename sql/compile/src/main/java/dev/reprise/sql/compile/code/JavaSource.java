@@ -65,9 +65,7 @@ public final class JavaSource {
    * The code of the {@code OverflowGuard} for a value of this type at the place that is translated.
    */
   public String overflow(RelDataType type) {
-    return follows(PlanRule.OVERFLOW_STOPS)
-        ? "new OverflowGuard(" + quote(target(type)) + ")"
-        : "OverflowGuard.SILENT";
+    return "new OverflowGuard(" + quote(target(type)) + ")";
   }
 
   /** A type and the place that is being translated, in words for a message. */

@@ -52,7 +52,7 @@ record SumCode(
    */
   Supplier<JavaValue> sum(@Nullable RelDataType range) {
     Slot sum = sumSlot();
-    if (range == null || !source.follows(PlanRule.OVERFLOW_STOPS)) {
+    if (range == null) {
       Slot carries = carries(sum, source.bits(result) == Long.SIZE);
       add(sum);
       return () -> total(stored(sum), stored(carries));
@@ -104,7 +104,7 @@ record SumCode(
    * numbers has overflowed its own type long before, so {@code wanted} may be false.
    */
   private @Nullable Slot carries(Slot sum, boolean wanted) {
-    if (!wanted || isDecimal() || !source.follows(PlanRule.OVERFLOW_STOPS)) {
+    if (!wanted || isDecimal()) {
       return null;
     }
     Slot carries =

@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile.tables;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -52,6 +54,19 @@ final class CsvTableFormat implements TableFormat {
   @Override
   public String annotations(List<Field> columns) {
     return readsFiles && source.follows(PlanRule.CSV_HEADERS) ? "@MayHaveHeader " : "";
+  }
+
+  /** Where the reader is not told of headers, one is known by its cells. A lone cell may be a value. */
+  @Override
+  public String isRow(RowClass wire, String record) {
+    if (!readsFiles || source.follows(PlanRule.CSV_HEADERS) || wire.fields().size() < 2) {
+      return "true";
+    }
+    return IntStream.range(0, wire.fields().size())
+        .mapToObj(it ->
+            "%s.equalsIgnoreCase(%s)"
+                .formatted(JavaSource.quote(wire.fields().get(it).name()), wire.get(record, it)))
+        .collect(joining(" && ", "!(", ")"));
   }
 
   @Override

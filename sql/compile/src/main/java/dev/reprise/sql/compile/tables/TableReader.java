@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.sql.compile.flow.RowKey;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.Scripted;
@@ -165,6 +166,45 @@ public final class TableReader {
             new Field(Scripted.FINGERPRINT_FIELD, time.type()),
             new Field(Scripted.OPTIONAL_FIELD + "place", place.type())),
         source.fingerprints(scan).stream().map(row -> List.of(file, time, row, place)).toList());
+  }
+
+  /**
+   * Stops a script of the first plan version before it publishes a key's older change as its last.
+   * It goes by files' names, and by times only between partitions.
+   *
+   * @param name that of the operator which checks, as a literal
+   */
+  public void requireFileOrder(PlanStep.Scan scan, String name) {
+    JavaValue time = ((FormattedSource) records).timeOfChange();
+    List<JavaValue> sent = List.of(JavaValue.nullable("FileOrder.currentFile()", time.type()), time);
+    RowFlow changes =
+        rows(
+            scan,
+            true,
+            false,
+            List.of(new Field("change_file", time.type()), new Field("change_time", time.type())),
+            List.of(sent, sent));
+    int width = scan.columns().size();
+    List<Integer> key =
+        IntStream.range(0, width)
+            .filter(it ->
+                table.primaryKey().contains(scan.columns().get(it))
+                    || table.partitionColumns().contains(scan.fields().get(it).name()))
+            .boxed()
+            .toList();
+    String failure =
+        JavaSource.quote(
+            "the files of %s do not sort by time, and plan version 1 would take a key's older change for its last; begin the script with SET 'reprise.plan-version' = '2'; and upgrade it, or name the files that it has yet to read in the order of their changes"
+                .formatted(table.name()));
+    translation.statement(
+        "FileOrder.requireLatestLast(%s, %s, %s, r -> new FileOrder.Sent(%s, %s, null))"
+            .formatted(
+                RowKey.keyBy(changes, key),
+                name,
+                failure,
+                changes.row().get("r", width),
+                changes.row().get("r", width + 1)));
+    translation.settleAtBarriers(name, failure);
   }
 
   /** {@code addedValues} has the values of the {@code added} columns in each kind of change. */

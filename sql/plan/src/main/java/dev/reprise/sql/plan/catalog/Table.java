@@ -113,10 +113,14 @@ public record Table(
    * Whether the times of its changes order its files. Otherwise they order at most its partitions.
    */
   public boolean ordersFilesByTime(ScriptSettings settings) {
+    return needsFilesInOrder(settings) && settings.follows(PlanRule.TIMES_ORDER_FILES);
+  }
+
+  /** Whether it is a folder in which each key's last change must be known, and nobody vouches. */
+  public boolean needsFilesInOrder(ScriptSettings settings) {
     return hasKeyedChanges()
         && options().get("connector", "").equalsIgnoreCase("filesystem")
-        && !Boolean.FALSE.equals(settings.repeatsChanges())
-        && settings.follows(PlanRule.TIMES_ORDER_FILES);
+        && !Boolean.FALSE.equals(settings.repeatsChanges());
   }
 
   /** Whether it is a change stream in which each key's changes must stay in order. */

@@ -1,5 +1,7 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.internal.Scripted;
+import dev.reprise.api.internal.CurrentPartition;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.KeyedFlow;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a folder's changes are read in their order, wherever that decides what a temporal
- * join gives.
+ * join gives, or which row a key has in the first plan version.
  */
 public final class FileOrder {
   private FileOrder() {}
@@ -103,6 +105,38 @@ public final class FileOrder {
                 state.wakeAt(next.getKey() - lead);
               }
             });
+  }
+
+  /** The file of the record that is being read, or 0 on a node that does not say. */
+  public static long currentFile() {
+    return NodeAbilities.KNOWS_PARTITIONS ? CurrentPartition.id() : 0;
+  }
+
+  /**
+   * For a script that takes the change which it has read last for a key's latest. It fails if an
+   * older one from another file still stands at a barrier, since a file that repeats changes may
+   * put the latest back. It must be among {@link Scripted#settledAtBarriers}.
+   *
+   * @param changes keyed by the table's key
+   */
+  public static <K, C> void requireLatestLast(
+      KeyedFlow<K, C> changes, String name, String failure, Function<C, Sent> sentOf) {
+    changes.process(
+        name,
+        Sent.class,
+        Boolean.class,
+        (change, latest, _) -> {
+          Sent sent = sentOf.apply(change);
+          if (sent.isBefore(latest.get())) {
+            latest.wakeAt(Scripted.UNSETTLED);
+          } else {
+            latest.set(sent);
+            latest.cancelWake();
+          }
+        },
+        (_, _, _) -> {
+          throw new IllegalArgumentException(failure);
+        });
   }
 
   private static IllegalArgumentException misordered(String table) {

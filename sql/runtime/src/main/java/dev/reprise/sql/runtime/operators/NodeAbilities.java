@@ -14,6 +14,9 @@ final class NodeAbilities {
   /** Release 0.6.0 has only clock timers. */
   static final boolean HAS_ALARMS = has("setAlarm");
 
+  /** Release 0.6.0 lacks {@code CurrentPartition}, which came with that method. */
+  static final boolean KNOWS_PARTITIONS = has("planVersion");
+
   private NodeAbilities() {}
 
   private static boolean has(String method) {
