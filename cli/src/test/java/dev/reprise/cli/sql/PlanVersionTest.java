@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PlanVersionTest {
-  private static final String MOVE_ON = "SET 'reprise.plan-version' = '2';\n";
+  private static final String MOVE_ON = "SET 'reprise.plan-version' = '3';\n";
 
   @TempDir Path dir;
 
@@ -35,7 +35,7 @@ class PlanVersionTest {
         .doesNotContain("recompiled");
 
     Submission moved = upgraded(recompiled, MOVE_ON + "SELECT 1");
-    assertThat(CodeFiles.planVersionAfter(upgraded(moved, "SELECT 1"))).isEqualTo(2);
+    assertThat(CodeFiles.planVersionAfter(upgraded(moved, "SELECT 1"))).isEqualTo(3);
     assertThat(CodeFiles.adviceOn(moved)).isNull();
   }
 
@@ -65,7 +65,7 @@ class PlanVersionTest {
   void aTestsScriptTakesTheVersionOfItsStateUnlessItHasChosenOne() {
     assertThat(versionOnOldState(SqlScript.of("SELECT 1"))).isEqualTo(1);
     assertThat(versionOnOldState(SqlScript.of("SELECT 1", 2))).isEqualTo(2);
-    assertThat(versionOnOldState(SqlScript.of(MOVE_ON + "SELECT 1"))).isEqualTo(2);
+    assertThat(versionOnOldState(SqlScript.of(MOVE_ON + "SELECT 1"))).isEqualTo(3);
   }
 
   private static int versionOnOldState(SqlScript script) {

@@ -556,7 +556,7 @@ final class Translator implements Translation {
     String name = operatorNames.take(table.name(), "");
     var reader =
         new TableReader(name, scans.stream().filter(it -> it.table().equals(table)).toList(), this);
-    if (table.hasKeyedChanges()) {
+    if (table.changes() == Table.Changes.RETRACTIONS) {
       outline.keyedChanges.add(name);
     }
     outline.expectedColumns.put(name, reader.expectedColumns());

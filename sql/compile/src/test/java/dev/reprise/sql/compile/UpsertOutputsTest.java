@@ -1,5 +1,8 @@
 package dev.reprise.sql.compile;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -81,6 +84,13 @@ class UpsertOutputsTest {
           .asString()
           .matches("\\{\"id\":1,\"n\":10,\"mark\":\"7 at [-0-9a-f]{36}\"}");
     }
+  }
+
+  @Test
+  void aFolderOfChangesIsReadInOrderEvenWithNoKey(@TempDir Path dir) throws IOException {
+    String script = "CREATE TABLE t (id INT) WITH (%s); SELECT * FROM t".formatted(FOLDER);
+    assertThat(SqlCompiler.compile(script, dir.resolve("t.jar")).inputs().get("t"))
+        .contains("serial=true");
   }
 
   @Test

@@ -82,7 +82,7 @@ final class FolderTables implements TableConnector {
         query.put("every", Math.min(every.toSeconds(), LONGEST_INTERVAL_SECONDS) + "s");
       }
     }
-    if (table.hasKeyedChanges()) {
+    if (table.changes() == Table.Changes.RETRACTIONS) {
       query.put("serial", "true");
     }
     if (options.flag("source.ordered")) {
