@@ -150,7 +150,7 @@ SELECT MAP[x'01', 7][x'02'], MAP[ENCODE('a', 'UTF-8'), 7][ENCODE('a', 'UTF-8')];
 --> [null, 7]
 
 CREATE TABLE t (s STRING NOT NULL, d DECIMAL(5, 0) NOT NULL) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
-SELECT COUNT(SUBSTRING(s, 1, -1)), COUNT(CAST(d AS DECIMAL(2, 0))), COUNT(x) FROM (SELECT *, CAST(d AS DECIMAL(1, 0)) AS x FROM t);
+SELECT COUNT(SUBSTRING(s, 1, -1)), COUNT(TRY_CAST(d AS DECIMAL(2, 0))), COUNT(x) FROM (SELECT *, SUBSTRING(s, 2, -1) AS x FROM t);
 -- plan version 1
 -- in: abc,12345
 --> [0, 0, 0]

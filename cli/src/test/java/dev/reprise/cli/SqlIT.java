@@ -100,9 +100,9 @@ class SqlIT {
 
     Files.writeString(file, script);
     assertThat(shell.ok("upgrade", "p", "p.sql", "--store", "cluster/store").out())
-        .contains("keeps plan version 1", set.formatted(2));
+        .contains("keeps plan version 1", set.formatted(3));
 
-    Files.writeString(file, set.formatted(2) + script);
+    Files.writeString(file, set.formatted(3) + script);
     assertThat(shell.ok("upgrade", "p", "p.sql", "--store", "cluster/store").out())
         .doesNotContain("plan version");
   }

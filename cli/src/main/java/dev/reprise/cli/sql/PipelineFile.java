@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputs the URLs that a script gives its tables
  * @param outputs likewise
- * @param keyedChanges the inputs whose changes must stay in order
+ * @param keyedChanges the inputs in which each key's changes must stay in order
  * @param parallelism zero unless a script sets it
  * @param epoch null unless a script sets it
  * @param script null for a jar

@@ -1,0 +1,15 @@
+# Scripts at plan version 1 kept their wrong answers
+
+**Found by** the independent checks of the known issues and of the manual's caveats, by models.
+
+**How it showed.** After every routine step of an upgrade, sums still wrapped, `part-9` still overrode `part-10`, and a header was still a row. `status` listed the missing fixes, but nothing said when one had struck.
+
+**Cause.** These fixes were tied to plan version 2, though they need nothing that version 1 has not stored.
+
+**Fix.** Once it is compiled again, such a script stops at an overflow, since the counts of carries may start at zero. A new operator notes when each key's latest change was sent, and stops the script if an older one from another file still stands at a barrier. A line that repeats the columns' names is passed over.
+
+**Test.** `OverflowsTest.theFirstPlanVersionStopsTooAndItsStateCarriesOn`, `FolderChangesModelTest.theFirstPlanVersionStopsAtAnOlderChangeThatStaysLast` and a case in `formats.sql`.
+
+**Cost.** A time for each key of a folder of changes. The comparison with Flink lost its four questions about numbers that wrap, since no script does that now.
+
+**Left.** A `BIGINT` sum that has wrapped already looks like any other. The check of files knows only the changes since its upgrade. These still need version 2, and don't stop: a time with more digits than its column, a deletion in a temporal join, an empty aggregate of the user's own, and Parquet's text as bytes.
