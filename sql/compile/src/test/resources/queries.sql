@@ -195,3 +195,26 @@ SELECT v, (SELECT v FROM t) FROM t;
 -- in: {"op":"c","after":{"v":1}}
 -- in: {"op":"c","after":{"v":2}}
 --> fails: a subquery that is used as a value has several rows
+
+CREATE TABLE t (s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT CARDINALITY(SPLIT(s, ',')), CARDINALITY(SPLIT(s, '')) FROM t;
+-- in: {"s":""}
+--> [0, 0]
+
+CREATE TABLE t (s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT RPAD(s, 2, '.'), LPAD(s, 2, '.'), RPAD('a', 2, SUBSTRING(s, 2, 1)), LPAD('a', 2, SUBSTRING(s, 2, 1)), OVERLAY(s PLACING '-' FROM 3 FOR 1) FROM t;
+-- in: {"s":"a\ud83d\ude00b"}
+--> [a?, a?, a?, ?a, a?-b]
+
+CREATE TABLE t (id INT, h MAP<STRING, BYTES>) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+SELECT CARDINALITY(ARRAY_AGG(h)), MAP_KEYS(FIRST_VALUE(h)) FROM t;
+-- in: {"op":"c","after":{"id":1,"h":{"from":"b2xk"}}}
+-- in: {"op":"c","after":{"id":2,"h":{"to":"bmV3"}}}
+-- in: {"op":"d","before":{"id":1,"h":{"from":"b2xk"}}}
+--> [1, [to]]
+
+CREATE TABLE t (s STRING NOT NULL) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT MAX(CAST(s AS DATE)) FILTER (WHERE s <> '-'), MIN(CAST(CAST(s AS DATE) AS STRING)) FILTER (WHERE s <> '-'), MAX(CAST(s AS DATE) > DATE '2000-01-01') FILTER (WHERE s <> '-') FROM t;
+-- in: {"s":"-"}
+-- in: {"s":"2027-01-01"}
+--> [2027-01-01, 2027-01-01, TRUE]

@@ -58,7 +58,14 @@ public enum PlanRule {
 
   /** An operator that divides rows by another key takes and gives them with numbers. */
   ORDER_SURVIVES_SHUFFLES(
-      3, "a key's rows stay in order through a deduplication, a join or an OVER by another key");
+      3, "a key's rows stay in order through a deduplication, a join or an OVER by another key"),
+
+  /** A followed folder with a watermark and no idle timeout. Its URL has one. */
+  READ_FILES_FALL_IDLE(3, "a followed file that has been read no longer keeps every window open"),
+
+  /** An argument that is no number, or that may vary. It is blank in a row that does not count. */
+  FILTERS_GUARD_ALL_ARGUMENTS(
+      3, "no argument of an aggregate stops the script at a row that its FILTER leaves out");
 
   /** The plan version of every script that release 0.6.0 or earlier compiled. */
   public static final int FIRST = 1;

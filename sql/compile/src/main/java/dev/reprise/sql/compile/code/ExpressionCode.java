@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile.code;
 
+import dev.reprise.sql.plan.steps.Rex;
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.TotalOrder;
@@ -120,7 +122,11 @@ public final class ExpressionCode {
     List<RexNode> operands = call.getOperands();
     RelDataType type = call.getType();
     if (call.getOperator().equals(FilteredArguments.IF_COUNTED)) {
-      return ifAny(operands.subList(1, operands.size()), value(operands.getFirst()));
+      JavaValue argument = value(operands.getFirst());
+      return source.follows(PlanRule.FILTERS_GUARD_ALL_ARGUMENTS)
+              || (SqlTypeUtil.isNumeric(type) && Rex.varying(call).isEmpty())
+          ? ifAny(operands.subList(1, operands.size()), argument)
+          : argument;
     }
     return switch (call.getKind()) {
       case AND, OR ->
@@ -145,18 +151,28 @@ public final class ExpressionCode {
     };
   }
 
-  /** A number that is computed only under a condition. It is no more nullable for that. */
-  private JavaValue ifAny(List<RexNode> conditions, JavaValue number) {
+  /** A value that is computed only under a condition. It is no more nullable for that. */
+  private JavaValue ifAny(List<RexNode> conditions, JavaValue value) {
+    String type = source.type(value.type());
     return new JavaValue(
-        "(%s ? %s : (%s) %s)"
+        "(%s ? %s : %s)"
             .formatted(
                 balanced(conditions.stream().map(this::isTrue).toList(), "(%s || %s)"),
-                number.isNullable() ? source.boxed(number) : number,
-                source.type(number.type()),
-                number.isNullable()
-                    ? "null"
-                    : SqlTypeUtil.isDecimal(number.type()) ? "BigDecimal.ZERO" : "0"),
-        number.type());
+                value.isNullable() ? source.boxed(value) : value,
+                value.isNullable() ? "(" + type + ") null" : blank(value.type())),
+        value.type());
+  }
+
+  private String blank(RelDataType type) {
+    return switch (type.getSqlTypeName()) {
+      case BOOLEAN -> "false";
+      case DECIMAL -> "BigDecimal.ZERO";
+      case CHAR, VARCHAR -> "\"\"";
+      case BINARY, VARBINARY -> "new byte[0]";
+      case ARRAY -> "List.of()";
+      case MAP -> "Map.of()";
+      default -> "(" + source.type(type) + ") 0";
+    };
   }
 
   /** What FROM_BASE64 gives need not be text, if it is cast to bytes. */

@@ -1,5 +1,12 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.sql.plan.steps.Rex;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.plan.RelOptUtil;
+import java.util.List;
+import java.util.ArrayList;
 import dev.reprise.sql.compile.code.ExpressionCode;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
@@ -40,14 +47,25 @@ final class LookupTranslator {
         new JoinSides(
             t, left, new RowFlow("", right.type(), Map.of(), null, false, false), step.condition());
     SortedMap<Integer, JavaValue> question = new TreeMap<>();
-    for (JoinSides.Equality equality : sides.equalities()) {
-      int shown = UniqueKey.source(equality.right()) - sides.split();
-      int column = shown < 0 ? -1 : UniqueKey.source(calc.values().get(shown));
-      if (column >= 0 && !equality.matchesNull()) {
-        JavaValue value = sides.expressions().value(equality.left());
-        question.put(
-            column,
-            t.source().boxed(t.casts().sought(value, calc.input().fields().get(column).type())));
+    // The table says which texts are equal, so a term that it was asked is tested on the question.
+    List<JavaValue> asAsked =
+        new ArrayList<>(PlanStep.concat(left.row().values("a"), right.type().values("b")));
+    List<RexNode> texts = new ArrayList<>();
+    List<RexNode> others = new ArrayList<>();
+    for (RexNode term : RelOptUtil.conjunctions(step.condition())) {
+      others.add(term);
+      for (var equality : new JoinSides(t, left, sides.right(), term).equalities()) {
+        int shown = UniqueKey.source(equality.right());
+        int column = shown < 0 ? -1 : UniqueKey.source(calc.values().get(shown - sides.split()));
+        if (column >= 0 && !equality.matchesNull()) {
+          RelDataType type = calc.input().fields().get(column).type();
+          JavaValue sought = t.casts().sought(sides.expressions().value(equality.left()), type);
+          question.put(column, t.source().boxed(sought));
+          if (SqlTypeUtil.isCharacter(type)) {
+            asAsked.set(shown, t.casts().cast(sought, asAsked.get(shown).type()));
+            texts.add(others.removeLast());
+          }
+        }
       }
     }
     if (question.isEmpty()) {
@@ -71,7 +89,9 @@ final class LookupTranslator {
                 table.find(question),
                 found.isTrue(calc.condition()),
                 right.inserted(),
-                sides.expressions().isTrue(step.condition()),
+                t.expressions(asAsked).isTrue(Rex.and(texts))
+                    + " && "
+                    + sides.expressions().isTrue(Rex.and(others)),
                 result.inserted(),
                 right.type().name());
     return t.flow(result.type(), code).withRoles(left.roles(), left.window());

@@ -12,7 +12,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /**
  * Has an aggregate's argument computed only for the rows that its FILTER lets in, so that an
- * overflow in any other stops nothing.
+ * error in any other stops nothing.
  */
 public final class FilteredArguments {
   /**
@@ -40,11 +40,13 @@ public final class FilteredArguments {
       if (!others.contains(column)
           && !filters.isEmpty()
           && !filters.contains(-1)
-          && mayOverflow(value)) {
-        List<RexNode> operands =
-            PlanStep.concat(List.of(value), filters.stream().map(calc.values()::get).toList());
-        if (operands.stream().allMatch(it -> Rex.varying(it).isEmpty())) {
-          values.set(column, SqlTypes.REX.makeCall(value.getType(), IF_COUNTED, operands));
+          && calls.stream().noneMatch(it -> it.filter() == column)
+          && mayFail(value)) {
+        List<RexNode> tests = filters.stream().map(calc.values()::get).toList();
+        if (tests.stream().allMatch(it -> Rex.varying(it).isEmpty())) {
+          values.set(
+              column,
+              SqlTypes.REX.makeCall(value.getType(), IF_COUNTED, PlanStep.concat(List.of(value), tests)));
         }
       }
     }
@@ -52,10 +54,10 @@ public final class FilteredArguments {
         calc.origin(), calc.input(), calc.condition(), List.copyOf(values), calc.names());
   }
 
-  private static boolean mayOverflow(RexNode value) {
+  private static boolean mayFail(RexNode value) {
     return value instanceof RexCall call
         && !call.getOperator().equals(IF_COUNTED)
         && Rex.column(call) < 0
-        && SqlTypeUtil.isNumeric(call.getType());
+        && !call.getType().isStruct();
   }
 }

@@ -140,9 +140,9 @@ public final class StringFunctions {
     if (length < 0 || pad.isEmpty()) {
       return null;
     }
-    return length <= text.length()
+    return withWholePairs(length <= text.length()
         ? text.substring(0, length)
-        : fill(pad, length - text.length()) + text;
+        : fill(pad, length - text.length()) + text);
   }
 
   @SqlFunction("RPAD(STRING, INT, STRING) STRING")
@@ -150,9 +150,14 @@ public final class StringFunctions {
     if (length < 0 || pad.isEmpty()) {
       return null;
     }
-    return length <= text.length()
+    return withWholePairs(length <= text.length()
         ? text.substring(0, length)
-        : text + fill(pad, length - text.length());
+        : text + fill(pad, length - text.length()));
+  }
+
+  /** As in Flink, what a cut has left of a surrogate pair becomes a question mark. */
+  private static String withWholePairs(String text) {
+    return new String(text.getBytes(UTF_8), UTF_8);
   }
 
   @SqlFunction("REPEAT(STRING, INT) STRING")
@@ -202,7 +207,7 @@ public final class StringFunctions {
       return text;
     }
     boolean rest = length > 0 && length <= text.length() - start;
-    return text.substring(0, start - 1) + placed + (rest ? text.substring(start - 1 + length) : "");
+    return withWholePairs(text.substring(0, start - 1) + placed + (rest ? text.substring(start - 1 + length) : ""));
   }
 
   @SqlFunction("POSITION(STRING, STRING) INT")
@@ -303,7 +308,7 @@ public final class StringFunctions {
 
   @SqlFunction("SPLIT(STRING, STRING) ARRAY<STRING>")
   public static List<String> split(String text, String separator) {
-    return separator.isEmpty()
+    return separator.isEmpty() || text.isEmpty()
         ? text.codePoints().mapToObj(Character::toString).toList()
         : List.of(text.split(Pattern.quote(separator), -1));
   }

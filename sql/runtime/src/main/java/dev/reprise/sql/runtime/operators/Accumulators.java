@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.sql.runtime.values.NestedValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.MapState;
@@ -141,8 +142,13 @@ public final class Accumulators {
     List<@Nullable V> result = new ArrayList<>(values);
     if (weight > 0) {
       result.add(value);
-    } else {
-      result.remove(value);
+      return result;
+    }
+    for (int i = 0; i < result.size(); i++) {
+      if (NestedValues.equal(result.get(i), value)) {
+        result.remove(i);
+        break;
+      }
     }
     return result;
   }

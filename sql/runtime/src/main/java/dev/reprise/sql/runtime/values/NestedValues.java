@@ -61,7 +61,7 @@ public final class NestedValues {
   }
 
   /** Compares bytes by their content, at any depth. */
-  public static boolean equal(Object a, Object b) {
+  public static boolean equal(@Nullable Object a, @Nullable Object b) {
     return comparable(a).equals(comparable(b));
   }
 

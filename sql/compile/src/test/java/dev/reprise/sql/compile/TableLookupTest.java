@@ -1,0 +1,32 @@
+package dev.reprise.sql.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.junit.TestPipeline;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TableLookupTest {
+  record User(String name) {}
+
+  @ParameterizedTest
+  @CsvSource({"STRING, ann, Ann", "VARCHAR(3), ann, Ann", "VARCHAR(3), annette, null"})
+  void theTableSaysWhichTextsAreEqual(String type, String asked, String found) {
+    SqlScript script =
+        SqlScript.of(
+            """
+            CREATE TABLE t (who STRING, seen AS PROCTIME())
+              WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
+            CREATE TABLE users (name %s)
+              WITH ('connector' = 'jdbc', 'url' = 'jdbc:postgresql://h/db', 'table-name' = 'users');
+            SELECT u.name FROM t LEFT JOIN users FOR SYSTEM_TIME AS OF t.seen AS u ON u.name = t.who
+            """
+                .formatted(type));
+    try (var test = TestPipeline.of(script)) {
+      test.answering("users", new User("ann"), new User[] {new User("Ann")});
+      assertThat(test.sendLines("t", asked).lines("result")).containsExactly("+I[" + found + "]");
+    }
+  }
+}
