@@ -12,7 +12,7 @@
 
 **Choice.** Only a result is checked.
 
-- The generated code is the same at both plan versions, but for one argument. `OverflowGuard.SILENT` wraps, and `new OverflowGuard("INT at line 3, column 8")` stops.
+- The generated code has a guard such as `new OverflowGuard("INT at line 3, column 8")`, which stops. Release 0.7.0 gave plan version 1 a silent one, [which was a mistake](bugs/first-plan-version-keeps-wrong-answers.md).
 - A sum that may wrap its `long` counts the carries in a second `long`. Such counts add up when panes merge, and start at 0 for the state of plan version 1, so that state carries on. A sum that had already wrapped stays wrong.
 - `GROUP BY` gives a result after each retraction. While its sum is out of range it shows the last value that was in range, and sets the timer that a subquery with several rows sets. A barrier follows whole updates, so a timer that is still set there is a real overflow. If the next step casts the sum in every row, as for an output's column, the range is that of the cast.
 - A value that is cast only to be sought, in a map or a lookup, is NULL if it does not fit, since nothing can equal it.
