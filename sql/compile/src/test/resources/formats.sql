@@ -305,9 +305,3 @@ SELECT * FROM t;
 -- in: Name,n
 -- in: name,1
 --> [name, 1]
-
-CREATE TABLE t (name STRING, city STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
-SELECT * FROM t;
--- in: ann,york
--- in: name,city
---> [ann, york]

@@ -128,11 +128,11 @@ class SqlIT {
   @Test
   void aTitleThatWasARowIsJudgedWithItsHeaderAndShortRowsOutliveARepair() throws Exception {
     Path folder = Files.createDirectory(dir.resolve("t"));
-    Files.writeString(folder.resolve("a.csv"), "Sales\nname,v\nleeds,1\nyork\n");
+    Files.writeString(folder.resolve("a.csv"), "Sales\nname,v,\nleeds,1,1\nyork\n");
     String script =
         """
         SET 'reprise.plan-version' = '%d';
-        CREATE TABLE t (name STRING, v INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv',
+        CREATE TABLE t (name STRING, v INT, w INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv',
           'csv.ignore-parse-errors' = 'true', 'source.monitor-interval' = '1s');
         CREATE TABLE o (s STRING) WITH ('connector' = 'filesystem', 'path' = 'o', 'format' = 'json');
         INSERT INTO o SELECT name FROM t

@@ -56,10 +56,10 @@ final class CsvTableFormat implements TableFormat {
     return readsFiles && source.follows(PlanRule.CSV_HEADERS) ? "@MayHaveHeader " : "";
   }
 
-  /** A header is known by its cells, wherever it is. A lone cell may be a value. */
+  /** Where the reader is not told of headers, one is known by its cells. A lone cell may be a value. */
   @Override
   public String isRow(RowClass wire, String record) {
-    if (!readsFiles || wire.fields().size() < 2) {
+    if (!readsFiles || source.follows(PlanRule.CSV_HEADERS) || wire.fields().size() < 2) {
       return "true";
     }
     return IntStream.range(0, wire.fields().size())
