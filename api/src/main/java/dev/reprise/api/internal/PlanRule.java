@@ -37,8 +37,7 @@ public enum PlanRule {
   TIMES_ARE_CUT(
       2, "a time is cut to its column's digits as it is read, where it used to keep more"),
   /** It names the columns in the stored plan, which release 0.6.0 would not heed. */
-  CSV_HEADERS(
-      2, "a CSV file's header is always passed over, with any title above it"),
+  CSV_HEADERS(2, "a CSV file's header is always passed over, with any title above it"),
   /** It names the columns in the folder's URL, which release 0.6.0 would refuse. */
   PARQUET_BYTES(
       2, "a BYTES column gets the UTF-8 of Parquet's text, which used to be decoded as Base64"),

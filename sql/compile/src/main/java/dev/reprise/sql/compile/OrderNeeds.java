@@ -1,9 +1,5 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.sql.plan.types.SqlTypes;
-import dev.reprise.sql.plan.functions.FlinkOperators;
-import dev.reprise.sql.compile.flow.OrderNeed.Kind;
-import dev.reprise.sql.compile.flow.OrderNeed;
 import static dev.reprise.sql.compile.flow.OrderNeed.Kind.ALWAYS;
 import static dev.reprise.sql.compile.flow.OrderNeed.Kind.BY_TIME;
 import static dev.reprise.sql.compile.flow.OrderNeed.Kind.IF_APPENDED;
@@ -11,11 +7,15 @@ import static dev.reprise.sql.compile.flow.OrderNeed.Kind.OF_OUTPUT;
 import static dev.reprise.sql.compile.flow.OrderNeed.Kind.SLIGHT;
 import static java.util.stream.Collectors.toSet;
 
+import dev.reprise.sql.compile.flow.OrderNeed;
+import dev.reprise.sql.compile.flow.OrderNeed.Kind;
 import dev.reprise.sql.plan.InsertPlan;
 import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Repeatable;
 import dev.reprise.sql.plan.steps.UniqueKey;
+import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 /** Finds the steps of whose rows some later step or output needs each key's in order. */
 final class OrderNeeds {
   private static final String AT_MOST_ROUNDED_BY_ORDER =
- "STDDEV(_POP|_SAMP)?|VAR(IANCE|_POP|_SAMP)|COLLECT|APPROX_COUNT_DISTINCT";
+      "STDDEV(_POP|_SAMP)?|VAR(IANCE|_POP|_SAMP)|COLLECT|APPROX_COUNT_DISTINCT";
 
   private final StepIdentities identities;
   private final Map<String, Set<OrderNeed>> needs = new HashMap<>();
@@ -78,7 +78,8 @@ final class OrderNeeds {
       case PlanStep.Aggregate it -> {
         List<OrderNeed> later =
             beneath(
-                through(keys, true), column -> column < it.keys().size() ? it.keys().get(column) : -1);
+                through(keys, true),
+                column -> column < it.keys().size() ? it.keys().get(column) : -1);
         add(it.input(), PlanStep.concat(later, ofTotals(it.keys(), it.calls())));
       }
       case PlanStep.WindowAggregate it -> add(it.input(), ofTotals(it.keys(), it.calls()));
@@ -89,7 +90,9 @@ final class OrderNeeds {
         boolean first =
             byTime && it.last() == 1 && it.order().stream().noneMatch(PlanStep.Order::descending);
         var own = new OrderNeed(Set.copyOf(it.partition()), byTime ? BY_TIME : IF_APPENDED);
-        add(it.input(), PlanStep.concat(within(through(keys, !first), 0, it.input()), List.of(own)));
+        add(
+            it.input(),
+            PlanStep.concat(within(through(keys, !first), 0, it.input()), List.of(own)));
       }
       case PlanStep.Over it ->
           add(
@@ -116,7 +119,9 @@ final class OrderNeeds {
   }
 
   private List<OrderNeed> through(List<OrderNeed> keys, boolean updates) {
-    return shuffled(keys, updates).stream().filter(it -> throughAll && it.kind() != SLIGHT).toList();
+    return shuffled(keys, updates).stream()
+        .filter(it -> throughAll && it.kind() != SLIGHT)
+        .toList();
   }
 
   /** The needs beneath a step that divides rows among tasks. */
@@ -130,7 +135,9 @@ final class OrderNeeds {
   }
 
   private static List<OrderNeed> changed(List<OrderNeed> keys, Kind from, Kind to) {
-    return keys.stream().map(it -> it.kind() == from ? new OrderNeed(it.columns(), to) : it).toList();
+    return keys.stream()
+        .map(it -> it.kind() == from ? new OrderNeed(it.columns(), to) : it)
+        .toList();
   }
 
   private static List<OrderNeed> ofTotals(List<Integer> key, List<PlanStep.Call> calls) {
@@ -151,7 +158,8 @@ final class OrderNeeds {
     return keys.stream()
         .map(key ->
             new OrderNeed(
-                key.columns().stream().map(source).filter(it -> it >= 0).collect(toSet()), key.kind()))
+                key.columns().stream().map(source).filter(it -> it >= 0).collect(toSet()),
+                key.kind()))
         .toList();
   }
 }

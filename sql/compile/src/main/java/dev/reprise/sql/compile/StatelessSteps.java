@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.sql.compile.flow.KeyedOutput;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -11,6 +10,7 @@ import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.NestedCode;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.DatedCode;
+import dev.reprise.sql.compile.flow.KeyedOutput;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -112,7 +112,8 @@ record StatelessSteps(Translation translation) {
 
   /** The step that makes the rows of an upsert table with this key. */
   RowFlow last(PlanStep.Calc calc, RowFlow in, List<Integer> key) {
-    return calc(calc, in, in.row().values("r"), in.updates(), in.updates() ? Set.copyOf(key) : null);
+    return calc(
+        calc, in, in.row().values("r"), in.updates(), in.updates() ? Set.copyOf(key) : null);
   }
 
   /**
@@ -159,7 +160,8 @@ record StatelessSteps(Translation translation) {
     RowClass row = translation.source().record(fields, in.updates());
     String rows = steady(in, PlanStep.concat(calc.values(), List.of(calc.condition())));
     String test = calc.condition().isAlwaysTrue() ? "true" : expressions.isTrue(calc.condition());
-    String kept = calc.condition().isAlwaysTrue() ? rows : "%s.filter(r -> %s)".formatted(rows, test);
+    String kept =
+        calc.condition().isAlwaysTrue() ? rows : "%s.filter(r -> %s)".formatted(rows, test);
     List<JavaValue> fitted =
         IntStream.range(0, values.size())
             .mapToObj(i -> inClassOf(values.get(i), fields.get(i)))

@@ -1,23 +1,21 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.sql.compile.stateful.Reordering;
-import dev.reprise.sql.compile.flow.OrderNeed;
-import java.util.stream.IntStream;
-import dev.reprise.sql.compile.code.RowClass;
-import java.util.IdentityHashMap;
-import dev.reprise.api.internal.PlanRule;
-import dev.reprise.sql.compile.flow.KeyedOutput;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.DatedCode;
+import dev.reprise.sql.compile.flow.KeyedOutput;
+import dev.reprise.sql.compile.flow.OrderNeed;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.compile.stateful.Reordering;
 import dev.reprise.sql.compile.stateful.StatefulSteps;
 import dev.reprise.sql.compile.tables.ReadTimes;
 import dev.reprise.sql.compile.tables.TableReader;
@@ -37,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -47,6 +46,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,7 @@ final class Translator implements Translation {
   private final OrderNeeds orderNeeds;
   private final DateNeeds dateNeeds = new DateNeeds(identities);
   private final UnseenNeeds unseenNeeds = new UnseenNeeds(identities);
-  
+
   /** The variables of flows that have unseen rows, and the records that do for their other rows. */
   private final Map<String, RowClass> withUnseenRows = new HashMap<>();
 
@@ -122,8 +122,10 @@ final class Translator implements Translation {
       InsertPlan insert = columns.steady();
       var writer = new TableWriter("", insert.target(), this);
       if (!insert.key().isEmpty() && !writer.forgets()) {
-        boolean alone = inserts.stream().filter(it -> it.target().equals(insert.target())).count() == 1;
-        keyed.put(insert, new KeyedOutput(UnseenNeeds.keepsKey(insert), writer.takesUpserts(), alone));
+        boolean alone =
+            inserts.stream().filter(it -> it.target().equals(insert.target())).count() == 1;
+        keyed.put(
+            insert, new KeyedOutput(UnseenNeeds.keepsKey(insert), writer.takesUpserts(), alone));
         unseenNeeds.add(insert, writer.takesUpserts());
       }
     }
@@ -452,7 +454,7 @@ final class Translator implements Translation {
                     step.onlyCorrects() ? "StateTtl.NONE" : ttl(),
                     upserts.row().token(),
                     DatedCode.outgoing(upserts.row(), givesDates()),
- unseen))
+                    unseen))
         .asDated(givesDates())
         .withRoles(upserts.roles(), null);
   }
@@ -482,7 +484,9 @@ final class Translator implements Translation {
     boolean dated = givesDates() && !upserts;
     // Only these rows can hold a deletion that has nothing but its key.
     RowClass row =
-        upserts || unseen ? source.record(changes.row().fields().subList(0, columns), true) : plain.row();
+        upserts || unseen
+            ? source.record(changes.row().fields().subList(0, columns), true)
+            : plain.row();
     RowFlow fed =
         new Reordering(this)
             .inTurn(

@@ -1,23 +1,25 @@
 package dev.reprise.sql.compile;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.List;
-import dev.reprise.sql.compile.flow.KeyedOutput;
-import dev.reprise.sql.compile.flow.DatedCode;
-import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.DatedCode;
+import dev.reprise.sql.compile.flow.KeyedOutput;
+import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.plan.InsertPlan;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.UniqueKey;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the change streams whose retractions a keyed output needs even for rows that are unseen. */
+/**
+ * Finds the change streams whose retractions a keyed output needs even for rows that are unseen.
+ */
 final class UnseenNeeds {
   private final StepIdentities identities;
   private final Set<String> needed = new HashSet<>();

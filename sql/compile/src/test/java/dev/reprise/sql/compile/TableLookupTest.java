@@ -3,8 +3,6 @@ package dev.reprise.sql.compile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.junit.TestPipeline;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -15,8 +15,8 @@ public interface Weighted<R> {
   int UNSEEN_DELETED = -3;
 
   /**
-   * 1 for an insertion, and -1 for a retraction. The other weights occur only between a keyed change
-   * stream and a keyed output, which may have rows that the script has not written.
+   * 1 for an insertion, and -1 for a retraction. The other weights occur only between a keyed
+   * change stream and a keyed output, which may have rows that the script has not written.
    */
   int weight();
 

@@ -1,12 +1,12 @@
 package dev.reprise.sql.compile.code;
 
-import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.functions.EmptyAccumulatorValue;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.functions.TotalOrder;
 import dev.reprise.sql.plan.functions.UserFunction;
 import dev.reprise.sql.plan.steps.FilteredArguments;
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.ImplicitCasts;

@@ -4,12 +4,16 @@ package dev.reprise.sql.compile.flow;
  * An output with a key, to which only stateless steps lead from a keyed change stream. It may have
  * rows that the script has not written, so it gets the retractions of {@code UnseenRows}.
  *
- * @param hasTheirKey whether its key is the change stream's, so that a deletion needs no other value
+ * @param hasTheirKey whether its key is the change stream's, so that a deletion needs no other
+ *     value
  * @param takesUpserts whether a row replaces the last one of its key
  * @param hasOneInsert whether no other INSERT of the script writes to it
  */
 public record KeyedOutput(boolean hasTheirKey, boolean takesUpserts, boolean hasOneInsert) {
-  /** Whether a deletion in this flow needs only its key. One that is yet to become an upsert is stored. */
+  /**
+   * Whether a deletion in this flow needs only its key. One that is yet to become an upsert is
+   * stored.
+   */
   public boolean deletesByKey(RowFlow flow) {
     return hasTheirKey && (flow.upserts() || !takesUpserts);
   }

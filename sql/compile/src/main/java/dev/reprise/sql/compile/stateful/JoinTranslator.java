@@ -63,7 +63,9 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
             result.type(),
             "RegularJoin.of(%s, %s, %s, %s, %s, %s)"
                 .formatted(
-                    input(fed, true), input(fed, false), name,
+                    input(fed, true),
+                    input(fed, false),
+                    name,
                     sides.rule(step.type(), result),
                     t.ttl(),
                     DatedCode.outgoing(result.type(), dated)))
@@ -154,7 +156,7 @@ record JoinTranslator(Translation t, PlanStep.Join step, JoinSides sides) {
                 method,
                 plain.keyed(keys, true),
                 plain.keyed(keys, false),
-name,
+                name,
                 sides.rule(step.type(), result),
                 String.join(", ", more)));
   }

@@ -1,12 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import dev.reprise.sql.plan.steps.Rex;
-import org.apache.calcite.sql.type.SqlTypeUtil;
-import org.apache.calcite.rel.type.RelDataType;
-import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.plan.RelOptUtil;
-import java.util.List;
-import java.util.ArrayList;
 import dev.reprise.sql.compile.code.ExpressionCode;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.RowFlow;
@@ -14,13 +7,20 @@ import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.compile.tables.TableLookup;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.PlanStep;
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.UniqueKey;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Translates a lookup join that asks its table for each row, and so keeps no state. */

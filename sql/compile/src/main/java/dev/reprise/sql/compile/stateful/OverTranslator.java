@@ -62,12 +62,13 @@ final class OverTranslator {
                 + (bounded ? ", and the rows of its frame" : t.lifetime()));
     if (input.has(time, TimeRole.EVENT_TIME)) {
       String keyed = RowKey.keyBy(input, step.partition());
-      RowFlow rows = t.flow(
-              result.type(),
-              "%s.byTime(%s, %s, %s, %s, (r, a, upToRow) -> %s)"
-                  .formatted(
-                      frame, keyed, name, input.dueAt(time), result.token(), result.inserted()))
-          .withRoles(input.rolesWhenDue(time), null);
+      RowFlow rows =
+          t.flow(
+                  result.type(),
+                  "%s.byTime(%s, %s, %s, %s, (r, a, upToRow) -> %s)"
+                      .formatted(
+                          frame, keyed, name, input.dueAt(time), result.token(), result.inserted()))
+              .withRoles(input.rolesWhenDue(time), null);
       return new Reordering(t).ofTimers(rows, step.partition());
     } else if (!input.has(time, TimeRole.PROCESSING_TIME)) {
       throw input.noTime("the ORDER BY of OVER", time);
@@ -80,7 +81,12 @@ final class OverTranslator {
     return t.flow(
             result.type(),
             "%s.byArrival(%s, %s, %s, (r, a, upToRow) -> %s)"
-                .formatted(frame, RowKey.keyBy(fed, step.partition()), name, result.token(), result.inserted()))
+                .formatted(
+                    frame,
+                    RowKey.keyBy(fed, step.partition()),
+                    name,
+                    result.token(),
+                    result.inserted()))
         .withRoles(fed.roles(), input.window());
   }
 

@@ -1,7 +1,7 @@
 package dev.reprise.sql.compile.stateful;
 
-import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.DatedCode;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
@@ -74,16 +74,17 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
           .withRoles(fed.roles(), input.window());
     } else if (ascending && isBy(TimeRole.EVENT_TIME)) {
       int time = step.order().getFirst().column();
-      RowFlow results = numbered(
-              "Deduplication.earliest(%s, %s, %s, %s, %s, %s)"
-                  .formatted(
-                      undated(),
-                      t.operator("first", "each key" + t.lifetime()),
-                      t.ttl(),
-                      input.row().token(),
-                      DatedCode.outgoing(input.row(), dated()),
-                      input.dueAt(time)))
-          .withRoles(input.rolesWhenDue(time), null);
+      RowFlow results =
+          numbered(
+                  "Deduplication.earliest(%s, %s, %s, %s, %s, %s)"
+                      .formatted(
+                          undated(),
+                          t.operator("first", "each key" + t.lifetime()),
+                          t.ttl(),
+                          input.row().token(),
+                          DatedCode.outgoing(input.row(), dated()),
+                          input.dueAt(time)))
+              .withRoles(input.rolesWhenDue(time), null);
       return new Reordering(t).ofTimers(results, step.partition());
     }
     ResultRow result = result("1L", true);
@@ -94,7 +95,8 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
             result.type(),
             "Deduplication.best(%s, %s, %s, %s, %s, %s, (r, kind) -> %s)"
                 .formatted(
-                    incoming(fed), name,
+                    incoming(fed),
+                    name,
                     t.ttl(),
                     input.row().token(),
                     replaces,
@@ -187,7 +189,8 @@ record RankTranslator(Translation t, PlanStep.Rank step, RowFlow input, boolean 
 
   private RowFlow inTurn(RowClass results, boolean updates) {
     return new Reordering(t)
-        .inTurn(input, step.partition(), step.partition(), DatedCode.type(results, dated()), updates);
+        .inTurn(
+            input, step.partition(), step.partition(), DatedCode.type(results, dated()), updates);
   }
 
   private String incoming(RowFlow fed) {

@@ -1,15 +1,10 @@
 package dev.reprise.sql.compile.stateful;
 
-import java.util.function.Predicate;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.reprise.sql.compile.flow.DatedCode;
-import dev.reprise.sql.compile.flow.OrderNeed;
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.DatedCode;
+import dev.reprise.sql.compile.flow.OrderNeed;
 import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
@@ -20,6 +15,10 @@ import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.WindowSpec;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -115,8 +114,8 @@ public record Reordering(Translation t) {
   }
 
   /**
-   * The input for an operator that has been named, and that gives results as its rows come. The flow
-   * may be good for nothing but its {@code keyBy}.
+   * The input for an operator that has been named, and that gives results as its rows come. The
+   * flow may be good for nothing but its {@code keyBy}.
    *
    * @param key the input's columns by which the operator divides rows
    * @param shown the same columns in its results
@@ -138,7 +137,9 @@ public record Reordering(Translation t) {
   /** As {@link #inTurn}, for both sides of a join. */
   JoinSides inTurn(JoinSides sides, String results, boolean updates) {
     List<Set<Integer>> needed =
-        needed(it -> keepsAll() && it.needsNumbers(updates)).stream().map(sides::withEquals).toList();
+        needed(it -> keepsAll() && it.needsNumbers(updates)).stream()
+            .map(sides::withEquals)
+            .toList();
     if (needed.stream().allMatch(it -> sides.dividesOnlyBy(sides.equalities(), it))) {
       return sides;
     }
@@ -225,8 +226,8 @@ public record Reordering(Translation t) {
         .formatted(
             arguments(numbered, type, result, name),
             labelled(result.type().name()),
- Scripted.OPTIONAL_FIELD,
- sortingOperator(),
+            Scripted.OPTIONAL_FIELD,
+            sortingOperator(),
             result.token());
   }
 
@@ -253,7 +254,7 @@ public record Reordering(Translation t) {
         "InKeyOrder.numbered(%s, r -> %s, %s, %s, (r, number, watermark) -> %s)"
             .formatted(
                 flow,
-hash(flow, "r", key),
+                hash(flow, "r", key),
                 t.orderingOperator("number", "number the rows that are looked up", "some counts"),
                 wider.token(),
                 wider.create(PlanStep.concat(row.values("r"), added), row.weight("r"))));

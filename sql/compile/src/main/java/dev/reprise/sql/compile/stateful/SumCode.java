@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import dev.reprise.api.internal.PlanRule;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.compile.code.CastCode;
 import dev.reprise.sql.compile.code.JavaSource;

@@ -95,20 +95,21 @@ final class TemporalJoinTranslator {
                 sides.expressions().isTrue(step.condition()),
                 step.type().isOuterJoin() ? "b = null" : "return null",
                 result.inserted());
-    RowFlow results = t.flow(
-            result.type(),
-            "TemporalJoins.asOf(%s, %s, %s, %s, %s, %s)"
-                .formatted(
-                    timed(sides.keyed(keys, true), left, step.time(), delay, false),
-                    timed(sides.keyed(keys, false), right, rightTime, delay, dating != null),
-                    timing,
-                    name,
-                    result.token(),
-                    joined))
-        .withRoles(
-            left.withArrivals(
-                Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay + lead == 0))),
-            null);
+    RowFlow results =
+        t.flow(
+                result.type(),
+                "TemporalJoins.asOf(%s, %s, %s, %s, %s, %s)"
+                    .formatted(
+                        timed(sides.keyed(keys, true), left, step.time(), delay, false),
+                        timed(sides.keyed(keys, false), right, rightTime, delay, dating != null),
+                        timing,
+                        name,
+                        result.token(),
+                        joined))
+            .withRoles(
+                left.withArrivals(
+                    Map.of(step.time(), TimeRole.EVENT_TIME.behind(delay, delay + lead == 0))),
+                null);
     return new Reordering(t).ofTimers(results, it -> sides.dividesOnlyBy(keys, it));
   }
 

@@ -91,7 +91,9 @@ final class FormattedSource implements RecordSource {
         table.changes() == Table.Changes.RETRACTIONS
             ? DebeziumEnvelope.toRead(
                 rows,
-                metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata) || needsOrder || table.needsFilesInOrder(translation.settings()),
+                metadata.stream().anyMatch(DebeziumEnvelope::hasMetadata)
+                    || needsOrder
+                    || table.needsFilesInOrder(translation.settings()),
                 table.ordersFilesByTime(translation.settings()))
             : null;
     whole = keys != null || !inPath.isEmpty() || (kafka && !metadata.isEmpty());
@@ -225,7 +227,9 @@ final class FormattedSource implements RecordSource {
         .formatted(
             change.get(value(), "op"),
             withOldRow ? "" : "!",
-            old.isEmpty() ? "true" : old.stream().map(it -> it + " != null").collect(joining(" || ")));
+            old.isEmpty()
+                ? "true"
+                : old.stream().map(it -> it + " != null").collect(joining(" || ")));
   }
 
   private String value() {

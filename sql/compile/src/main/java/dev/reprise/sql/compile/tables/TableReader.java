@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.compile.flow.RowKey;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.Scripted;
@@ -8,6 +7,7 @@ import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.catalog.TableOptions;
@@ -176,7 +176,8 @@ public final class TableReader {
    */
   public void requireFileOrder(PlanStep.Scan scan, String name) {
     JavaValue time = ((FormattedSource) records).timeOfChange();
-    List<JavaValue> sent = List.of(JavaValue.nullable("FileOrder.currentFile()", time.type()), time);
+    List<JavaValue> sent =
+        List.of(JavaValue.nullable("FileOrder.currentFile()", time.type()), time);
     RowFlow changes =
         rows(
             scan,
@@ -209,7 +210,11 @@ public final class TableReader {
 
   /** {@code addedValues} has the values of the {@code added} columns in each kind of change. */
   private RowFlow rows(
-      PlanStep.Scan scan, boolean upserts, boolean oldRows, List<Field> added, List<List<JavaValue>> addedValues) {
+      PlanStep.Scan scan,
+      boolean upserts,
+      boolean oldRows,
+      List<Field> added,
+      List<List<JavaValue>> addedValues) {
     if (table.changes() == Table.Changes.RETRACTIONS && table.primaryKey().isEmpty()) {
       refuseMetadataOfChanges(scan);
     }

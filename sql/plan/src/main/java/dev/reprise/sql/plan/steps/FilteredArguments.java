@@ -8,11 +8,10 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSpecialOperator;
-import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /**
- * Has an aggregate's argument computed only for the rows that its FILTER lets in, so that an
- * error in any other stops nothing.
+ * Has an aggregate's argument computed only for the rows that its FILTER lets in, so that an error
+ * in any other stops nothing.
  */
 public final class FilteredArguments {
   /**
@@ -46,7 +45,8 @@ public final class FilteredArguments {
         if (tests.stream().allMatch(it -> Rex.varying(it).isEmpty())) {
           values.set(
               column,
-              SqlTypes.REX.makeCall(value.getType(), IF_COUNTED, PlanStep.concat(List.of(value), tests)));
+              SqlTypes.REX.makeCall(
+                  value.getType(), IF_COUNTED, PlanStep.concat(List.of(value), tests)));
         }
       }
     }

@@ -140,9 +140,10 @@ public final class StringFunctions {
     if (length < 0 || pad.isEmpty()) {
       return null;
     }
-    return withWholePairs(length <= text.length()
-        ? text.substring(0, length)
-        : fill(pad, length - text.length()) + text);
+    return withWholePairs(
+        length <= text.length()
+            ? text.substring(0, length)
+            : fill(pad, length - text.length()) + text);
   }
 
   @SqlFunction("RPAD(STRING, INT, STRING) STRING")
@@ -150,9 +151,10 @@ public final class StringFunctions {
     if (length < 0 || pad.isEmpty()) {
       return null;
     }
-    return withWholePairs(length <= text.length()
-        ? text.substring(0, length)
-        : text + fill(pad, length - text.length()));
+    return withWholePairs(
+        length <= text.length()
+            ? text.substring(0, length)
+            : text + fill(pad, length - text.length()));
   }
 
   /** As in Flink, what a cut has left of a surrogate pair becomes a question mark. */
@@ -207,7 +209,8 @@ public final class StringFunctions {
       return text;
     }
     boolean rest = length > 0 && length <= text.length() - start;
-    return withWholePairs(text.substring(0, start - 1) + placed + (rest ? text.substring(start - 1 + length) : ""));
+    return withWholePairs(
+        text.substring(0, start - 1) + placed + (rest ? text.substring(start - 1 + length) : ""));
   }
 
   @SqlFunction("POSITION(STRING, STRING) INT")

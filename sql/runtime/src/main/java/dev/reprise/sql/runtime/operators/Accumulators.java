@@ -1,12 +1,12 @@
 package dev.reprise.sql.runtime.operators;
 
-import dev.reprise.sql.runtime.values.NestedValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.MapState;
 import dev.reprise.api.SortedMapState;
 import dev.reprise.sql.runtime.functions.StringFunctions;
 import dev.reprise.sql.runtime.values.LongValues;
+import dev.reprise.sql.runtime.values.NestedValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.stream.Stream;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.sql.runtime.Dates;
 import dev.reprise.sql.runtime.Weighted;
+import java.util.stream.Stream;
 
 /** Converts between retractions, which repeat the old row, and upserts, which only name its key. */
 public final class Changelogs {
@@ -142,7 +142,9 @@ public final class Changelogs {
           R retracted = row.withWeight(1);
           live.remove(state, retracted);
           R newest = live.last(state);
-          while (newest != null && retracted.equals(state.get()) && deadlines.lapses(newest, state)) {
+          while (newest != null
+              && retracted.equals(state.get())
+              && deadlines.lapses(newest, state)) {
             var _ = live.removeLast(state);
             newest = live.last(state);
           }

@@ -80,7 +80,9 @@ final class ExpiringKeys<K, I, T, S, O, D> {
     return this;
   }
 
-  /** Has the dates noted of each row that comes with some. Their field must expire with the value. */
+  /**
+   * Has the dates noted of each row that comes with some. Their field must expire with the value.
+   */
   ExpiringKeys<K, I, T, S, O, D> noting(RowDeadlines ofRows) {
     deadlines = ofRows;
     return this;

@@ -52,7 +52,8 @@ public record InTurn<A, B, N extends InTurn.Ticket<A, B>, O, P extends InKeyOrde
   }
 
   /** Stands for a flow where the operator is given it by its key. */
-  public record Input<N, T>(InTurn<?, ?, ?, ?, ?> turn, Flow<N> tickets, Function<N, @Nullable T> row) {
+  public record Input<N, T>(
+      InTurn<?, ?, ?, ?, ?> turn, Flow<N> tickets, Function<N, @Nullable T> row) {
     public <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
       return TicketFlow.of(this, keyType, key);
     }

@@ -66,7 +66,12 @@ public final class RegularJoin {
   }
 
   private static <R> SideRows<R> rows(
-      String name, Input<?, ?, R> input, JoinRule<R, ?, ?> rule, boolean dated, boolean givesDates, StateTtl ttl) {
+      String name,
+      Input<?, ?, R> input,
+      JoinRule<R, ?, ?> rule,
+      boolean dated,
+      boolean givesDates,
+      StateTtl ttl) {
     return new SideRows<>(
         JoinedRows.of(name, rule.leftType(), isCounted(rule), ttl, dated || givesDates),
         DatedRows.of(name, rule.leftType(), ttl),

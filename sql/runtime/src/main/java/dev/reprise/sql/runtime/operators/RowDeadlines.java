@@ -44,7 +44,8 @@ record RowDeadlines(StateTtl ttl, boolean dated) {
             row,
             held == null
                 ? new Copies(1, deadline)
-                : new Copies(held.count + (dates.renews() ? 0 : 1), Math.max(deadline, held.deadline)));
+                : new Copies(
+                    held.count + (dates.renews() ? 0 : 1), Math.max(deadline, held.deadline)));
   }
 
   /** Forgets a copy of the row if its deadline has passed, and returns whether it has. */

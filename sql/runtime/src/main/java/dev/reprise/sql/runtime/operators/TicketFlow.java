@@ -102,7 +102,13 @@ record TicketFlow<K, T, N extends InTurn.Ticket<Object, Object>>(
   }
 
   @Override
-  public <S, R> Flow<R> process(String name, Class<S> stateType, Class<R> resultType, OnRecord<T, S, R> onRecord, OnTimer<K, S, R> onTimer, OnTimer<K, S, R> onEnd) {
+  public <S, R> Flow<R> process(
+      String name,
+      Class<S> stateType,
+      Class<R> resultType,
+      OnRecord<T, S, R> onRecord,
+      OnTimer<K, S, R> onTimer,
+      OnTimer<K, S, R> onEnd) {
     throw new UnsupportedOperationException();
   }
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Filters upserts. A row that fails the test deletes its key, if the output may have a row for it.
  *
- * <p>A key's value is the row that has passed. With the weight {@link Weighted#UNSEEN_OLD}, it is an
- * earlier row that would have passed. With -1, it says that the output has no row.
+ * <p>A key's value is the row that has passed. With the weight {@link Weighted#UNSEEN_OLD}, it is
+ * an earlier row that would have passed. With -1, it says that the output has no row.
  *
  * @param exact whether each change has its whole old row, so that a key which fails needs no value
  * @param ttl a row of a key that has no value may replace one that has expired
