@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.replay.describe.Trees;
 import java.net.URLDecoder;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,15 +13,22 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A text as it may read once the escapes of JSON and of URLs are undone, a layer at a time. */
+/**
+ * A text as it may read once the escapes of JSON, of URLs and of a hosted function's state are
+ * undone, a layer at a time.
+ */
 final class EscapedText {
-  private static final Pattern JSON = Pattern.compile("\\\\(?:u\\p{XDigit}{4}|[\"/\\\\bfnrt])");
+  private static final Pattern JSON = Pattern.compile("\\\\(?:u\\p{XDigit}{4}|[\"'/\\\\bfnrt])");
   private static final String PERCENT =
       "(?i)%[0-7]\\p{XDigit}|%[c-f]\\p{XDigit}(?:%[89ab]\\p{XDigit})+";
 
   /** A plus is itself in a URL's path, and a space in its query. */
   private static final List<Pattern> URLS =
       List.of(Pattern.compile(PERCENT), Pattern.compile(PERCENT + "|\\+"));
+
+  /** How a hosted function's state has bytes, which can be searched but not edited. */
+  private static final Pattern BYTES =
+      Pattern.compile("\\('((?:[A-Za-z0-9+/]{4})*+(?:[A-Za-z0-9+/]{2,3})?)=*'\\)");
 
   /** Each may double the readings. */
   private static final int URL_LAYERS = 4;
@@ -36,10 +44,21 @@ final class EscapedText {
           readings.add(it);
           return it;
         });
+    for (MatchResult found : BYTES.matcher(text).results().toList()) {
+      byte[] bytes = Base64.getDecoder().decode(found.group(1));
+      readings.add(new String(bytes, UTF_8));
+      for (int i = 0; i < bytes.length; i++) {
+        bytes[i] &= 0x7f; // Kryo marks the last byte of a string.
+      }
+      readings.add(new String(bytes, UTF_8));
+    }
     return readings;
   }
 
   private static String meaning(MatchResult escape) {
+    if (escape.group().equals("\\'")) {
+      return "'";
+    }
     return escape.group().startsWith("\\")
         ? Trees.of('"' + escape.group() + '"').asText()
         : URLDecoder.decode(escape.group(), UTF_8);

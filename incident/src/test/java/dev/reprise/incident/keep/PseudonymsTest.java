@@ -14,6 +14,7 @@ import dev.reprise.incident.search.SearchTerms;
 import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.describe.Trees;
 import java.math.BigInteger;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,22 @@ class PseudonymsTest {
     assertThat(pseudonyms.leaks("Acacia\\\\nLeeds".getBytes(UTF_8))).isTrue();
     assertThat(pseudonyms.hasANumberIn("%224539148803436467%22")).isTrue();
     assertThat(EscapedText.readings("\\ud83d\\ude00")).contains(Character.toString(0x1F600));
+  }
+
+  @Test
+  void aValueIsFoundInTheTextOfAHostedFunctionsState() {
+    var pseudonyms = new Pseudonyms(List.of("mail"));
+    String mail = "o'buyer@example.com";
+    pseudonyms.note(Trees.of("{\"mail\":\"" + mail + "\"}"));
+
+    assertThat(pseudonyms.replace("A{to:'o\\'buyer@example.com'}"))
+        .isEqualTo("A{to:'" + pseudonyms.replace(mail).replace("'", "\\'") + "'}");
+    byte[] byKryo = mail.getBytes(UTF_8);
+    byKryo[byKryo.length - 1] |= (byte) 0x80;
+    for (byte[] bytes : List.of(("?" + mail).getBytes(UTF_8), byKryo)) {
+      String text = "A{to:byte*('" + Base64.getEncoder().encodeToString(bytes) + "')}";
+      assertThat(pseudonyms.leaks(text.getBytes(UTF_8))).isTrue();
+    }
   }
 
   @Test
