@@ -14,6 +14,15 @@ enum LibraryFix {
       2,
       "state keeps what its own serializer writes, and a list that would lose its class is"
           + " refused"),
+  RECORDS_AS_ON_FLINK(
+      Library.FLINK,
+      2,
+      "an input's steps get copies and drop no null, and a Row has its type's names"),
+  TIMES_AS_ON_FLINK(
+      Library.FLINK,
+      2,
+      "sessions that touch are one, and clock windows and Kafka's schemas give the right times"),
+  HOSTED_REPLAYS(Library.FLINK, 2, "exceptions and maps of enums replay, and a gauge may throw"),
   HOSTED_MEANINGS(Library.FLINK, 2, "an upgrade compares windows, aggregates and types of state"),
   SQL_OF_0_7(Library.SQL, 2, "those of release 0.7.0, which its changelog lists"),
   EARLIER_ROWS_ARE_DELETED(

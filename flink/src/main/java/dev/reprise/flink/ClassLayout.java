@@ -11,6 +11,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -146,6 +147,9 @@ final class ClassLayout {
   /** Whether it can change, and a view could show it or something that it hides. */
   final boolean mayBeViewed;
 
+  /** Whether its hash is made of its fields or its elements, as far as can be told. */
+  final boolean hashesData;
+
   /** Whether it has a transient field that nothing here would store. */
   final boolean losesFields;
 
@@ -189,6 +193,11 @@ final class ClassLayout {
             && (kind == Kind.SERIAL
                 || Stream.of(Collection.class, Map.class, Object[].class)
                     .anyMatch(it -> it.isAssignableFrom(type)));
+    hashesData =
+        (kind == Kind.FIELDS || kind == Kind.COLLECTION || kind == Kind.SCALAR)
+            && lineage(type)
+                .takeWhile(it -> it != Object.class && it != Enum.class)
+                .anyMatch(it -> declares(it, Set.of("hashCode")));
     losesFields =
         (kind == Kind.FIELDS || kind == Kind.SERIAL)
             && !isProtobuf(type)
@@ -250,6 +259,27 @@ final class ClassLayout {
   /** An object whose fields or elements are yet to be given. */
   Object blank() {
     return Objects.requireNonNull(blank).get();
+  }
+
+  /** An object whose fields have these values, by name. */
+  Object make(Map<String, @Nullable Object> given) throws ReflectiveOperationException {
+    if (!type.isRecord()) {
+      Object made = blank();
+      for (Map.Entry<String, Field> field : fields.entrySet()) {
+        field.getValue().set(made, given.get(field.getKey()));
+      }
+      return made;
+    }
+    RecordComponent[] parts = type.getRecordComponents();
+    Constructor<?> canonical =
+        type.getDeclaredConstructor(
+            Stream.of(parts).map(RecordComponent::getType).toArray(Class<?>[]::new));
+    canonical.setAccessible(true);
+    return canonical.newInstance(
+        Stream.of(parts)
+            .map(it ->
+                given.getOrDefault(it.getName(), Array.get(Array.newInstance(it.getType(), 1), 0)))
+            .toArray());
   }
 
   /** A constructor runs only if it may have a transient field to fill. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what orders a collection or a map. */
 final class CollectionOrder {
+  /** It ends the search in a key that holds itself. */
+  private static final int DEEPEST_KEY = 4;
+
   private CollectionOrder() {}
 
   /** Its comparator, true if it is in order of access, or else null. */
@@ -61,6 +64,25 @@ final class CollectionOrder {
           || key instanceof String
           || key instanceof Long
           || key instanceof Integer)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether no hash of theirs can depend on an address, as that of an enum's constant does. */
+  static boolean haveFixedHashes(Collection<?> keys) {
+    return haveFixedHashes(keys, 0);
+  }
+
+  private static boolean haveFixedHashes(Collection<?> keys, int depth) {
+    for (Object key : keys) {
+      if (key == null || (TypeShape.isConstant(key.getClass()) && !(key instanceof Enum))) {
+        continue;
+      }
+      ClassLayout layout = ClassLayout.of(key.getClass());
+      Collection<?> parts = key instanceof Collection<?> it ? it : layout.partsOf(key);
+      if (!layout.hashesData || depth == DEEPEST_KEY || !haveFixedHashes(parts, depth + 1)) {
         return false;
       }
     }

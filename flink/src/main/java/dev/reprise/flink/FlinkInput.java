@@ -10,6 +10,7 @@ import dev.reprise.api.StoredAs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.apache.flink.api.common.eventtime.TimestampAssigner;
@@ -24,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * so that a time can be taken from their results. Each may give at most one record for a message.
  */
 public final class FlinkInput<T> {
-  /** Makes a message's record, or null to pass over it. */
-  interface Decoder<T> {
-    @Nullable T decode(Message message, @Nullable Object value) throws Exception;
+  /** Makes a message's record, as {@link HostedCall#map} gives one, or null to pass over it. */
+  interface Decoder {
+    @Nullable Object decode(Message message, @Nullable Object value) throws Exception;
   }
 
   /** What is done with the values that the format gives. */
@@ -80,12 +81,12 @@ public final class FlinkInput<T> {
 
   private final Origin origin;
   private final FlinkType<T> type;
-  private final Decoder<T> decoder;
+  private final Decoder decoder;
 
   /** That of the message that was last decoded, whose record is given its time next. */
   private long messageTime = TimestampAssigner.NO_TIMESTAMP;
 
-  private FlinkInput(Origin origin, FlinkType<T> type, Decoder<T> decoder) {
+  private FlinkInput(Origin origin, FlinkType<T> type, Decoder decoder) {
     this.origin = origin;
     this.type = type;
     this.decoder = decoder;
@@ -95,13 +96,13 @@ public final class FlinkInput<T> {
   static <T> FlinkInput<T> of(
       FlinkJob job, String name, FlinkType<T> type, Format<? super T> format) {
     Way way = Way.DIRECT;
-    Decoder<T> decoder = (_, value) -> (T) value;
+    Decoder decoder = (_, value) -> value;
     if (format instanceof Format.Custom<? super T> custom) {
       way = Way.AS_FORMAT;
       decoder =
           custom instanceof SchemaFormat<? super T> schema
-              ? (_, value) -> (T) schema.decode((byte[]) value)
-              : (_, value) -> value == null ? null : (T) custom.decode((byte[]) value);
+              ? (_, value) -> schema.decode((byte[]) value)
+              : (_, value) -> value == null ? null : custom.decode((byte[]) value);
     }
     return new FlinkInput<>(
         new Origin(
@@ -113,7 +114,7 @@ public final class FlinkInput<T> {
   /** The decoder is given each value as bytes. */
   @SuppressWarnings("unchecked")
   static <T> FlinkInput<T> ofMessages(
-      FlinkJob job, String name, FlinkType<T> type, Decoder<T> decoder) {
+      FlinkJob job, String name, FlinkType<T> type, Decoder decoder) {
     var bytes = (Format<Object>) (Format<?>) SchemaFormat.decoding(it -> it, true);
     return new FlinkInput<>(
         new Origin(
@@ -133,38 +134,52 @@ public final class FlinkInput<T> {
   }
 
   public <R> FlinkInput<R> map(FlinkType<R> resultType, MapFunction<T, R> function) {
-    return step(
-        resultType,
-        function,
-        (record, out) -> {
-          R result = function.map(record);
-          if (result != null) {
-            out.collect(result);
-          }
-        });
+    HostedCall<R> call = open(function, resultType);
+    return then(resultType, copied(record -> call.map(function, record)));
   }
 
   public <R> FlinkInput<R> flatMap(FlinkType<R> resultType, FlatMapFunction<T, R> function) {
-    return step(resultType, function, function);
+    HostedCall<R> call = open(function, resultType);
+    return then(
+        resultType,
+        copied(record -> {
+          List<R> results = new ArrayList<>(1);
+          call.run(results::add, () -> function.flatMap(record, call));
+          return SchemaFormat.only(results, function);
+        }));
   }
 
   public FlinkInput<T> filter(FilterFunction<T> function) {
-    return step(type, function, FlinkStream.passing(function));
+    HostedCall<T> call = open(function, type);
+    return then(type, result -> call.keeps(function, result) ? result : null);
   }
 
-  private <R> FlinkInput<R> step(
-      FlinkType<R> resultType, Object function, FlatMapFunction<T, R> body) {
-    HostedCall<R> call = HostedCall.open(origin.job, function, resultType, Timing.UNKNOWN, false);
+  private <R> HostedCall<R> open(Object function, FlinkType<R> resultType) {
+    return HostedCall.open(origin.job, function, resultType, Timing.UNKNOWN, false);
+  }
+
+  /** As in Flink, a function may change its record though the one before still holds it. */
+  private Function<Object, @Nullable Object> copied(Function<T, @Nullable Object> step) {
+    StoredForm<T> form = origin.job.formOf(type);
+    boolean mayBeHeld = origin.way != Way.DIRECT && form.isMutable();
+    return result -> step.apply(mayBeHeld ? form.copy(recordOf(result)) : recordOf(result));
+  }
+
+  @SuppressWarnings("unchecked")
+  private T recordOf(Object result) {
+    return (T) HostedCall.checkedResult(result);
+  }
+
+  /**
+   * @param step gives what becomes of a record, or null to pass over it
+   */
+  private <R> FlinkInput<R> then(FlinkType<R> resultType, Function<Object, @Nullable Object> step) {
     return new FlinkInput<>(
         origin.decoding(),
         resultType,
         (message, value) -> {
-          T record = decoder.decode(message, value);
-          List<R> results = new ArrayList<>(1);
-          if (record != null) {
-            call.run(results::add, () -> body.flatMap(record, call));
-          }
-          return SchemaFormat.only(results, function);
+          Object result = decoder.decode(message, value);
+          return result == null ? null : step.apply(result);
         });
   }
 
@@ -236,8 +251,11 @@ public final class FlinkInput<T> {
 
   private @Nullable Object decode(Message message, @Nullable Object value) {
     try {
-      T record = decoder.decode(message, value);
-      return record != null && type.isText ? new Decoded(record) : record;
+      Object result = decoder.decode(message, value);
+      if (result == null) {
+        return null;
+      }
+      return type.isText ? new Decoded(recordOf(result)) : recordOf(result);
     } catch (Exception e) {
       throw UserCode.unchecked(e);
     }

@@ -21,6 +21,7 @@ public final class FlinkJob {
   final Pipeline pipeline;
   final ClassLoader classes = Thread.currentThread().getContextClassLoader();
   final Set<Class<?>> neverClosed = new HashSet<>();
+  final Set<Class<?>> keyedByAllFields = new HashSet<>();
   final Set<String> neverCalled = new HashSet<>();
   ExecutionConfig.GlobalJobParameters parameters = new ExecutionConfig.GlobalJobParameters();
   boolean reportsOneTask;
@@ -44,6 +45,15 @@ public final class FlinkJob {
    */
   public FlinkJob neverCalling(String method) {
     neverCalled.add(method);
+    return this;
+  }
+
+  /**
+   * Accepts keys of this class though its {@code equals} leaves out a field. As on RocksDB, keys
+   * that differ only there have separate state.
+   */
+  public FlinkJob keyingByAllFields(Class<?> key) {
+    keyedByAllFields.add(key);
     return this;
   }
 

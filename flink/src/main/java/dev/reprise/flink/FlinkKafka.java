@@ -57,10 +57,11 @@ public final class FlinkKafka {
    * @param topic the one that the schema gives each record
    */
   public static <T> void write(
-      FlinkStream<T> stream,
+      FlinkStream<T> records,
       String output,
       String topic,
       KafkaRecordSerializationSchema<T> schema) {
+    FlinkStream<T> stream = records.withKnownTimes();
     HostedCall<T> call = HostedCall.open(stream.job, schema, stream.type, stream.timing, false);
     var context =
         NotHosted.beyond(KafkaRecordSerializationSchema.KafkaSinkContext.class, new Object());
@@ -73,11 +74,7 @@ public final class FlinkKafka {
                 call.run(
                     _ -> {},
                     () -> {
-                      var made =
-                          schema.serialize(
-                              record,
-                              context,
-                              stream.timing == Timing.TIMED ? call.timestamp() : null);
+                      var made = schema.serialize(record, context, call.timestamp());
                       if (made != null) {
                         out.emit(Produced.of(made, topic, schema));
                       }

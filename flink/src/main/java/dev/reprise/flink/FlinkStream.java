@@ -29,9 +29,6 @@ public final class FlinkStream<T> {
   final FlinkType<T> type;
   final Timing timing;
 
-  /** Stands for a null that a map gave, which only a filter may be given. */
-  private record NullResult(HostedCall<?> map) {}
-
   /** Adds the steps that give the records, when one is first needed. */
   private final Supplier<Flow<T>> source;
 
@@ -75,13 +72,7 @@ public final class FlinkStream<T> {
 
   public <R> FlinkStream<R> map(FlinkType<R> resultType, MapFunction<T, R> function) {
     HostedCall<R> call = HostedCall.open(job, function, resultType, timing, false);
-    var nothing = new NullResult(call);
-    Flow<Object> results =
-        copied()
-            .map(
-                Object.class,
-                record ->
-                    Objects.requireNonNullElse(call.get(() -> function.map(record)), nothing));
+    Flow<Object> results = copied().map(Object.class, record -> call.map(function, record));
     var stream =
         new FlinkStream<>(
             job,
@@ -102,13 +93,9 @@ public final class FlinkStream<T> {
     return new FlinkStream<>(job, resultType, results, timing);
   }
 
-  @SuppressWarnings("unchecked")
   public FlinkStream<T> filter(FilterFunction<T> function) {
     HostedCall<T> call = HostedCall.open(job, function, type, timing, false);
-    Predicate<Object> keep =
-        it ->
-            call.get(() -> function.filter(it instanceof NullResult ? null : (T) it))
-                && isRecord(it);
+    Predicate<Object> keep = it -> call.keeps(function, it);
     return new FlinkStream<>(
         job,
         type,
@@ -117,15 +104,19 @@ public final class FlinkStream<T> {
   }
 
   private static boolean isRecord(Object result) {
-    if (result instanceof NullResult(HostedCall<?> map)) {
-      throw map.refusalOfNull();
-    }
+    HostedCall.checkedResult(result);
     return true;
+  }
+
+  FlinkStream<T> withKnownTimes() {
+    return timing != Timing.UNKNOWN
+        ? this
+        : new FlinkStream<>(job, type, Times.noted(records(), job), Timing.TIMED);
   }
 
   /** The records as Flink would give them to a sink. */
   Flow<T> toSchema() {
-    return type.isText && ObjectCopies.REHASHES ? copied() : records();
+    return type.isText && (ObjectCopies.REHASHES || type.sharing.hasRows) ? copied() : records();
   }
 
   /** As in Flink, a function may change its record though the one before still holds it. */
@@ -220,6 +211,7 @@ public final class FlinkStream<T> {
         record ->
             Objects.requireNonNull(
                 UserCode.get(() -> selector.getKey(record)), "a key can't be null");
+    KeyEquality.check(job, keyType.shape);
     StoredForm<K> keys = job.formOf(keyType);
     StoredForm<T> form = job.formOf(type);
     KeyedFlow<Object, T> keyed =

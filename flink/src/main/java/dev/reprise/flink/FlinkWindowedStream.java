@@ -7,6 +7,7 @@ import org.apache.flink.api.common.functions.ReduceFunction;
 import org.apache.flink.streaming.api.functions.windowing.PassThroughWindowFunction;
 import org.apache.flink.streaming.api.functions.windowing.ProcessWindowFunction;
 import org.apache.flink.streaming.api.functions.windowing.WindowFunction;
+import org.apache.flink.streaming.api.windowing.assigners.MergingWindowAssigner;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
 import org.apache.flink.util.Collector;
 import org.apache.flink.util.OutputTag;
@@ -123,6 +124,11 @@ public final class FlinkWindowedStream<K, T> {
         input.add(name, call, Object.class, windows.fields(), windows::onRecord, windows::onTimer);
     rules.meaning(input.unwrap()).describe(results);
     fold.meaning(input.unwrap()).describe(results);
+    if (!rules.assigner().isEventTime()) {
+      return FlinkStream.ofMixed(call, Times.stamped(results, input.job()), Timing.TIMED);
+    } else if (rules.assigner() instanceof MergingWindowAssigner) {
+      Times.awaitTouchingSessions(results);
+    }
     return FlinkStream.ofMixed(call, results, input.timing().behindOperator());
   }
 

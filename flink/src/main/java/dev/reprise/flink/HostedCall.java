@@ -2,7 +2,10 @@ package dev.reprise.flink;
 
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
+import dev.reprise.api.internal.RecordTimes;
 import java.util.concurrent.Callable;
+import org.apache.flink.api.common.functions.FilterFunction;
+import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.streaming.api.TimeDomain;
 import org.apache.flink.streaming.api.TimerService;
 import org.apache.flink.util.Collector;
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 class HostedCall<R> implements Collector<R>, TimerService {
   /** A record of a side output, among a step's results. */
   record Tagged(String tag, Object record) {}
+
+  /** Stands for a null that a map gave, which only a filter may be given. */
+  private record NullResult(HostedCall<?> map) {}
 
   final FlinkJob job;
   final Class<?> function;
@@ -64,7 +70,35 @@ class HostedCall<R> implements Collector<R>, TimerService {
     metrics.publish();
   }
 
-  final <X> X get(Callable<X> call) {
+  /** What a map makes of a record. Only {@link #keeps} and {@link #checkedResult} may take that. */
+  final <T> Object map(MapFunction<T, R> map, T record) {
+    R result = get(() -> map.map(record));
+    return result != null ? result : new NullResult(this);
+  }
+
+  @SuppressWarnings("unchecked")
+  final boolean keeps(FilterFunction<R> filter, Object result) {
+    boolean kept =
+        get(() -> filter.filter(result instanceof NullResult ? null : shown((R) result)));
+    if (kept) {
+      checkedResult(result);
+    }
+    return kept;
+  }
+
+  /** A filter needs a copy only so that each row has its type's names. */
+  private R shown(R record) {
+    return resultType.sharing.hasRows ? job.formOf(resultType).copy(record) : record;
+  }
+
+  static Object checkedResult(Object result) {
+    if (result instanceof NullResult(HostedCall<?> map)) {
+      throw map.refusalOfNull();
+    }
+    return result;
+  }
+
+  private <X> X get(Callable<X> call) {
     X result = UserCode.get(call);
     metrics.publish();
     return result;
@@ -87,7 +121,7 @@ class HostedCall<R> implements Collector<R>, TimerService {
     return record;
   }
 
-  final IllegalArgumentException refusalOfNull() {
+  private IllegalArgumentException refusalOfNull() {
     return NotHosted.because(
         "the null record that " + function.getName() + " gave",
         "emit nothing, or put a filter straight after a map");
@@ -95,7 +129,7 @@ class HostedCall<R> implements Collector<R>, TimerService {
 
   @Nullable Long timestamp() {
     return switch (timingNow) {
-      case TIMED -> job.time;
+      case TIMED -> job.time == RecordTimes.NONE ? null : job.time;
       case UNTIMED -> null;
       case UNKNOWN -> throw needsOperator("timestamp() on this stream");
     };

@@ -38,8 +38,15 @@ final class HostedMetrics {
 
   /** Follows each call of the function. */
   void publish() {
-    if (!readings.isEmpty()) {
-      readings.values().forEach(Runnable::run);
+    if (readings.isEmpty()) {
+      return;
+    }
+    for (Runnable reading : readings.values()) {
+      try {
+        reading.run();
+      } catch (RuntimeException _) {
+        // As on Flink, where only a reporter reads it, the metric just has no new value.
+      }
     }
   }
 

@@ -194,6 +194,7 @@ final class HostedWindows<K, T, A, V, R> {
     if (!byEvents && call.isEarly(due.window.end - 1)) {
       return;
     }
+    call.job.time = byEvents ? call.job.time : due.window.end - 1;
     var context = ProcessContexts.of(function, call, due.window.window());
     boolean staysOpen = !due.closes && rules.latenessMillis() > 0;
     if (!due.closes) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.types.Row;
 import org.apache.flink.util.CollectionUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,13 @@ record ObjectCopies(ClassLoader classes, Sharing sharing) {
   private Object copyParts(
       Object value, ClassLayout layout, Sharing how, @Nullable Set<Object> met, int depth)
       throws IllegalAccessException {
-    if (layout.kind == ClassLayout.Kind.ARRAY) {
+    if (value instanceof Row row && how.rowNames != null) {
+      @Nullable Object[] values = RowNames.valuesOf(row, how.rowNames);
+      for (int i = 0; i < values.length; i++) {
+        values[i] = copy(values[i], how.position(i), null, depth);
+      }
+      return RowNames.rowOf(row, values, how.rowNames);
+    } else if (layout.kind == ClassLayout.Kind.ARRAY) {
       Object copy = Array.newInstance(layout.type.componentType(), Array.getLength(value));
       for (int i = 0; i < Array.getLength(value); i++) {
         Object element = copy(Array.get(value, i), how.element(i), met, depth);
@@ -102,13 +109,20 @@ record ObjectCopies(ClassLoader classes, Sharing sharing) {
     return copy;
   }
 
-  /** The capacity is Flink's, since it decides the order in which a schema writes the entries. */
+  /**
+   * The capacity is Flink's, since it decides the order in which a schema writes the entries. If
+   * that order would differ from one JVM to the next, the collection stays as it is.
+   */
   private static @Nullable Object rehashed(Class<?> declared, @Nullable Object part) {
-    if (declared == Map.class && part instanceof Map<?, ?> map) {
+    if (declared == Map.class
+        && part instanceof Map<?, ?> map
+        && CollectionOrder.haveFixedHashes(map.keySet())) {
       Map<Object, Object> hashed = CollectionUtil.newHashMapWithExpectedSize(map.size());
       map.forEach(hashed::put);
       return hashed;
-    } else if (declared == Set.class && part instanceof Set<?> set) {
+    } else if (declared == Set.class
+        && part instanceof Set<?> set
+        && CollectionOrder.haveFixedHashes(set)) {
       Set<Object> hashed = new HashSet<>(set.size());
       hashed.addAll(set);
       return hashed;

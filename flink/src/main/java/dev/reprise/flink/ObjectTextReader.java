@@ -6,7 +6,6 @@ import java.io.Serializable;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,18 +182,7 @@ final class ObjectTextReader {
       given.put(fieldName(), read());
     }
     fillFrom(waiting);
-    RecordComponent[] parts = type.getRecordComponents();
-    Constructor<?> canonical =
-        type.getDeclaredConstructor(
-            Stream.of(parts).map(RecordComponent::getType).toArray(Class<?>[]::new));
-    canonical.setAccessible(true);
-    Object made =
-        canonical.newInstance(
-            Stream.of(parts)
-                .map(it ->
-                    given.getOrDefault(
-                        it.getName(), Array.get(Array.newInstance(it.getType(), 1), 0)))
-                .toArray());
+    Object made = ClassLayout.of(type).make(given);
     return made instanceof BufferParts buffer ? buffer.toBuffer() : made;
   }
 

@@ -127,6 +127,7 @@ final class ObjectTextWriter {
   private void write(@Nullable Object value, Sharing declared) {
     switch (value) {
       case null -> out.append("null");
+      case RowNames _ -> out.append("null"); // The row's type gives them again.
       case String it -> quote(it);
       case Long it -> out.append(it.longValue()).append('L');
       case Integer it -> out.append(it.intValue());

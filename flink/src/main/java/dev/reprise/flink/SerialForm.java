@@ -9,13 +9,16 @@ import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
+import java.text.SimpleDateFormat;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.flink.util.InstantiationUtil;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 record SerialForm(String base64, List<@Nullable Object> parts) {
   private record Part(int index) implements Serializable {}
+
+  private static final Pattern SHORT_YEAR = Pattern.compile("(?i)(?<!y)yy?(?!y)");
 
   /** Java's version of each class that leaves both that and its form to Java. */
   private static final ClassValue<OptionalLong> VERSIONS =
@@ -56,14 +61,15 @@ record SerialForm(String base64, List<@Nullable Object> parts) {
           }
 
           @Override
-          protected Object replaceObject(Object object) {
+          protected Object replaceObject(Object given) {
+            Object object = repeatable(given);
             if (!inside) {
               inside = true;
             } else if (TypeShape.isConstant(object.getClass())) {
               // Otherwise the bytes would depend on which equal strings happen to be one object.
               return constants.computeIfAbsent(object, it -> it);
-            } else if (leftOut.test(object)) {
-              parts.add(object);
+            } else if (leftOut.test(given)) {
+              parts.add(given);
               return new Part(parts.size() - 1);
             }
             return object;
@@ -72,6 +78,29 @@ record SerialForm(String base64, List<@Nullable Object> parts) {
       out.writeObject(value);
     }
     return new SerialForm(Base64.getEncoder().encodeToString(bytes.toByteArray()), parts);
+  }
+
+  /** An object without what the JDK takes from its surroundings, which a replay does not share. */
+  @SuppressWarnings("JavaUtilDate")
+  private static Object repeatable(Object object) {
+    if (object instanceof StackTraceElement[] frames) {
+      return Stream.of(frames)
+          .takeWhile(it -> !it.getClassName().startsWith("dev.reprise."))
+          .map(it ->
+              new StackTraceElement(
+                  it.getClassName(), it.getMethodName(), it.getFileName(), it.getLineNumber()))
+          .toArray(StackTraceElement[]::new);
+    } else if (object instanceof SimpleDateFormat format) {
+      if (SHORT_YEAR.matcher(format.toPattern()).find()) {
+        throw NotHosted.because(
+            "a SimpleDateFormat with a short year in a record or in state",
+            "its century depends on when it was made, so make the field that holds it transient");
+      }
+      var timeless = (SimpleDateFormat) format.clone();
+      timeless.set2DigitYearStart(new Date(0));
+      return timeless;
+    }
+    return object;
   }
 
   @SuppressWarnings("BanSerializableRead") // These are bytes that the job's own objects gave.

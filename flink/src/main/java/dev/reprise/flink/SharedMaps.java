@@ -26,29 +26,30 @@ final class SharedMaps {
   private record Forms<K, V>(StoredForm<K> keys, StoredForm<V> values) {}
 
   private final FlinkJob job;
-  private final Object function;
+
+  /** A function names a state only as it uses it, so this has those that it keeps in fields. */
+  private final Map<String, List<FlinkType<?>>> described = new TreeMap<>();
+
   private final Map<String, Forms<?, ?>> forms = new HashMap<>();
   private final Map<String, View<?, ?>> changing = new TreeMap<>();
   private Version before = Version.EMPTY;
   private Supplier<Version> table = () -> Version.EMPTY;
 
   SharedMaps(FlinkJob job, Object function) {
-    this.function = function;
     this.job = job;
+    for (MapStateDescriptor<?, ?> each : FunctionClass.mapsOf(function)) {
+      described.put(each.getName(), DeclaredStates.described(each));
+    }
+    described.values().forEach(types -> KeyEquality.check(job, types.getFirst().shape));
   }
 
-  /** A function names a state only as it uses it, so this has those that it keeps in fields. */
   Meaning meaning() {
-    return settings -> {
-      for (MapStateDescriptor<?, ?> each : FunctionClass.mapsOf(function)) {
-        String part = "broadcast state " + each.getName();
-        List<FlinkType<?>> types = DeclaredStates.described(each);
-        settings
-            .all()
-            .setting(part, "type of keys", types.getFirst().name())
-            .setting(part, "type", types.getLast().name());
-      }
-    };
+    return settings ->
+        described.forEach((name, types) ->
+            settings
+                .all()
+                .setting("broadcast state " + name, "type of keys", types.getFirst().name())
+                .setting("broadcast state " + name, "type", types.getLast().name()));
   }
 
   void readFrom(Supplier<Version> latest) {
@@ -67,6 +68,7 @@ final class SharedMaps {
             descriptor.getName(),
             _ -> {
               List<FlinkType<?>> types = DeclaredStates.described(descriptor);
+              KeyEquality.check(job, types.getFirst().shape);
               return new Forms<>(job.formOf(types.getFirst()), job.formOf(types.getLast()));
             });
   }

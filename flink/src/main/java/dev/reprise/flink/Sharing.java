@@ -41,9 +41,21 @@ final class Sharing {
   private final @Nullable Class<?> composite;
   private final Map<String, Sharing> parts;
 
+  /** If it is that of a row. */
+  final @Nullable RowNames rowNames;
+
+  final boolean hasRows;
+
   private Sharing(@Nullable Class<?> composite, Map<String, Sharing> parts) {
+    this(composite, parts, null);
+  }
+
+  private Sharing(
+      @Nullable Class<?> composite, Map<String, Sharing> parts, @Nullable RowNames rowNames) {
     this.composite = composite;
     this.parts = parts;
+    this.rowNames = rowNames;
+    this.hasRows = rowNames != null || parts.values().stream().anyMatch(it -> it.hasRows);
   }
 
   static Sharing of(Class<?> type) {
@@ -112,7 +124,8 @@ final class Sharing {
         null,
         Map.of(
             "fieldByPosition", new Sharing(null, positions),
-            "fieldByName", new Sharing(null, Map.of())));
+            "fieldByName", new Sharing(null, Map.of())),
+        RowNames.of(row.getFieldNames()));
   }
 
   /** Whether the description of the type gives some part of it a serializer of the job's own. */
@@ -128,6 +141,11 @@ final class Sharing {
   /** That of a field, or of {@link #ELEMENT} or {@link #KEY}. */
   Sharing part(String name) {
     return this == NONE || this == KRYO ? this : parts.getOrDefault(name, KRYO);
+  }
+
+  /** That of a row's field. */
+  Sharing position(int index) {
+    return part("fieldByPosition").element(index);
   }
 
   Sharing element(int index) {

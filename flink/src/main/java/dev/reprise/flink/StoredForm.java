@@ -99,7 +99,11 @@ final class StoredForm<T> {
 
   @SuppressWarnings("unchecked")
   T load(Object stored) {
-    return type.isText ? Objects.requireNonNull(read(((Text) stored).text)) : (T) stored;
+    if (!type.isText) {
+      return (T) stored;
+    }
+    T value = Objects.requireNonNull(read(((Text) stored).text));
+    return type.sharing.hasRows ? copy(value) : value;
   }
 
   @SuppressWarnings("unchecked")
@@ -121,7 +125,7 @@ final class StoredForm<T> {
       return load(sent);
     }
     T record = (T) Objects.requireNonNull(ObjectTextReader.readRecord(text, classes));
-    return ObjectCopies.REHASHES ? copy(record) : record;
+    return ObjectCopies.REHASHES || type.sharing.hasRows ? copy(record) : record;
   }
 
   /** A stored form that stays as it is, whatever is done to this one. */
@@ -134,7 +138,9 @@ final class StoredForm<T> {
   /** A record as Flink would give it to the next function. */
   T copy(T record) {
     String own = serialized(record, false);
-    return own != null ? load(new Text(own)) : new ObjectCopies(classes, type.sharing).of(record);
+    return own != null
+        ? Objects.requireNonNull(read(own))
+        : new ObjectCopies(classes, type.sharing).of(record);
   }
 
   /** Whether a function could change a value in place. */

@@ -9,6 +9,7 @@ import dev.reprise.api.GenericType;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Sender;
 import dev.reprise.api.internal.KeylessProcess;
+import dev.reprise.api.internal.RecordTimes;
 import dev.reprise.api.internal.StateSettings;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
@@ -16,12 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Where the pipeline's code attaches more steps: one point, or after a union several. */
 record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points)
-    implements Flow<T>, KeylessProcess<T>, StateSettings.OfFlow {
+    implements Flow<T>, KeylessProcess<T>, RecordTimes<T>, StateSettings.OfFlow {
   /** A place in a stage's tree of steps. */
   record Point(Stage stage, Class<?> type, List<FusedStep> steps) {
     void add(FusedStep step) {
@@ -154,6 +157,32 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points)
   @Override
   public StateSettings settingsOfOperator() {
     return points.getFirst().stage.state().toComplete();
+  }
+
+  @Override
+  public Flow<T> showingTimes(LongConsumer reader) {
+    return points.stream()
+        .map(point -> {
+          boolean untimed = builder.sourcesOf(point.stage).anyMatch(Stage::isUntimedSource);
+          return new Branch<>(builder, type, List.of(point))
+              .filter(
+                  new FusedStep.Retiming<>(time -> {
+                    reader.accept(untimed && time == 0 ? NONE : time);
+                    return time;
+                  }));
+        })
+        .reduce(Flow::union)
+        .orElseThrow();
+  }
+
+  @Override
+  public Flow<T> withTimes(LongSupplier time) {
+    return filter(new FusedStep.Retiming<>(_ -> time.getAsLong()));
+  }
+
+  @Override
+  public void needLag() {
+    points.forEach(point -> builder.sourcesOf(point.stage).forEach(Stage::needLag));
   }
 
   /** Another flow out of this one's operator, such as its late records. */

@@ -160,7 +160,7 @@ public final class Dataflow {
   }
 
   private boolean isUntimedSource(String name) {
-    return stage(name).logic() instanceof Logic.Source<?> it && it.eventTime() == null;
+    return stage(name).isUntimedSource();
   }
 
   /** The inputs whose records reach an operator, other than as a table. */

@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Pipeline} that a definition is given. */
@@ -213,6 +214,17 @@ final class DataflowBuilder implements Pipeline, StoredAsJson {
   @Override
   public RandomGenerator random() {
     return Redirected.generator();
+  }
+
+  /** The inputs whose records reach a stage so far, other than as a table. */
+  Stream<Stage> sourcesOf(Stage stage) {
+    if (stage.logic() instanceof Logic.Source) {
+      return Stream.of(stage);
+    }
+    return stages.stream()
+        .filter(it -> !(it.logic() instanceof BroadcastTable) && it.feeds(stage))
+        .flatMap(this::sourcesOf)
+        .distinct();
   }
 
   /** Whether to spread a window's keys, given whether the code asks for that. */

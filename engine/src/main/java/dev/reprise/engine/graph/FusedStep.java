@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -56,6 +57,14 @@ public sealed interface FusedStep {
     @Override
     public boolean test(T record) {
       return usual.test(record);
+    }
+  }
+
+  /** Keeps every record, and gives it the time that the function makes of its own. */
+  record Retiming<T>(LongUnaryOperator time) implements Predicate<T> {
+    @Override
+    public boolean test(T record) {
+      throw new IllegalStateException("only a task knows the time");
     }
   }
 

@@ -64,6 +64,14 @@ public sealed interface Logic {
       @Nullable EventTime<T> eventTime,
       @Nullable DeadLetters deadLetters)
       implements Logic {
+    Source<T> withLagOfAtLeast(long millis) {
+      if (eventTime == null || eventTime.lagMillis >= millis) {
+        return this;
+      }
+      var later = new EventTime<T>(eventTime.timeMillis, millis, eventTime.allowsFutureTimes);
+      return new Source<>(inputType, format, later, deadLetters);
+    }
+
     @Override
     public CarriedType<T> input() {
       return new CarriedType.One<>(inputType);

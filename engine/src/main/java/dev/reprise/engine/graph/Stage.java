@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.Format;
+import dev.reprise.api.internal.RecordTimes;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Rule;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** An operator as the pipeline's code defined it: its logic, and the steps fused behind it. */
 public final class Stage {
   private String name;
-  private final Logic logic;
+  private Logic logic;
   private final StateDescription state;
   private final List<FusedStep> steps = new ArrayList<>();
   private final List<Plan.Port> ports = new ArrayList<>();
@@ -52,6 +53,21 @@ public final class Stage {
             ? type -> Mutability.of(type, start.follows(Rule.HIDDEN_CHANGES)).asDecoded()
             : StandIn::isMutable;
     return own;
+  }
+
+  boolean feeds(Stage other) {
+    return ports.stream().anyMatch(it -> !it.sink() && it.target().equals(other.name));
+  }
+
+  boolean isUntimedSource() {
+    return logic instanceof Logic.Source<?> it && it.eventTime() == null;
+  }
+
+  /** As {@link RecordTimes#needLag}. */
+  void needLag() {
+    if (logic instanceof Logic.Source<?> source) {
+      logic = source.withLagOfAtLeast(1);
+    }
   }
 
   /** Whether its functions must not share values of this type. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,12 +164,7 @@ public final class EmitterChain {
       case FusedStep.Mapped<?, ?> map ->
           specialized.create(MapStep.class, map.function(), linkNext(map.next(), above));
       case FusedStep.Filtered<?> filter ->
-          specialized.create(
-              FilterStep.class,
-              spreadsInLine && filter.keep() instanceof FusedStep.SpreadWay<?> way
-                  ? way.inLine()
-                  : filter.keep(),
-              linkNext(filter.next(), above));
+          specialized.create(FilterStep.class, testOf(filter), linkNext(filter.next(), above));
       case FusedStep.FlatMapped<?, ?> flatMap ->
           specialized.create(
               FlatMapStep.class, flatMap.function(), linkFlattened(flatMap.next(), above));
@@ -185,6 +181,18 @@ public final class EmitterChain {
       case FusedStep.Nearby nearby ->
           link(new FusedStep.ToEdge(nearby.port(), ownKeys(nearby.port(), nearby.keying())), above);
       case FusedStep.ToSink<?> sink -> link(sink);
+    };
+  }
+
+  private Predicate<?> testOf(FusedStep.Filtered<?> filter) {
+    return switch (filter.keep()) {
+      case FusedStep.SpreadWay<?> way when spreadsInLine -> way.inLine();
+      case FusedStep.Retiming<?> it ->
+          _ -> {
+            outbox.time(it.time().applyAsLong(outbox.time()));
+            return true;
+          };
+      default -> filter.keep();
     };
   }
 
