@@ -211,7 +211,7 @@ public final class FlinkStream<T> {
         record ->
             Objects.requireNonNull(
                 UserCode.get(() -> selector.getKey(record)), "a key can't be null");
-    KeyEquality.check(job, keyType.shape);
+    KeyEquality.check(job, keyType.shape, "a key");
     StoredForm<K> keys = job.formOf(keyType);
     StoredForm<T> form = job.formOf(type);
     KeyedFlow<Object, T> keyed =

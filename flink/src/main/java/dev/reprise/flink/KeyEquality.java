@@ -39,17 +39,27 @@ final class KeyEquality {
           Map.entry(Set.class, List.of(Set.of(), Set.of("1"))),
           Map.entry(Map.class, List.of(Map.of(), Map.of("1", "1"))));
 
-  private KeyEquality() {}
+  private final FlinkJob job;
+  private final String what;
+  private final Set<TypeShape> met = new HashSet<>();
 
-  static void check(FlinkJob job, TypeShape key) {
-    check(job, key, new HashSet<>());
+  private KeyEquality(FlinkJob job, String what) {
+    this.job = job;
+    this.what = what;
   }
 
-  private static void check(FlinkJob job, TypeShape key, Set<TypeShape> met) {
+  /**
+   * @param what names the key for a user
+   */
+  static void check(FlinkJob job, TypeShape key, String what) {
+    new KeyEquality(job, what).check(key);
+  }
+
+  private void check(TypeShape key) {
     if (!met.add(key)) {
       return;
     }
-    key.arguments().forEach(it -> check(job, it, met));
+    key.arguments().forEach(this::check);
     ClassLayout layout = ClassLayout.of(key.raw());
     if (layout.kind != ClassLayout.Kind.FIELDS
         || Modifier.isAbstract(layout.type.getModifiers())
@@ -61,11 +71,11 @@ final class KeyEquality {
       if (ignores(layout, field)) {
         throw NotHosted.in(
             field,
-            "a key whose equals leaves out what is",
+            what + " whose equals leaves out what is",
             "equal keys could have separate state, so key by the other fields. If that field is the same in equal keys, add keyingByAllFields(%s.class) to the FlinkJob"
                 .formatted(layout.type.getSimpleName()));
       }
-      check(job, key.typeOf(field), met);
+      check(key.typeOf(field));
     }
   }
 

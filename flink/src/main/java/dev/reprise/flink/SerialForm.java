@@ -33,14 +33,13 @@ record SerialForm(String base64, List<@Nullable Object> parts) {
 
   private static final Pattern SHORT_YEAR = Pattern.compile("(?i)(?<!y)yy?(?!y)");
 
-  /** Java's version of each class that leaves both that and its form to Java. */
+  /** Java's version of each class that leaves that to Java. */
   private static final ClassValue<OptionalLong> VERSIONS =
       new ClassValue<>() {
         @Override
         protected OptionalLong computeValue(Class<?> type) {
           return ClassLayout.isJdks(type)
                   || !Serializable.class.isAssignableFrom(type)
-                  || ClassLayout.hasOwnSerialForm(type)
                   || Stream.of(type.getDeclaredFields())
                       .anyMatch(it -> it.getName().equals("serialVersionUID"))
               ? OptionalLong.empty()
@@ -130,8 +129,8 @@ record SerialForm(String base64, List<@Nullable Object> parts) {
   }
 
   /**
-   * Lets a class gain and lose members, as one that is stored by its fields may. Java takes any
-   * such change for another version, unless the class declares one.
+   * Lets a class change in any way that an upgrade has accepted. Java takes even a new method for
+   * another version, unless the class declares one.
    *
    * @param descriptor begins with the class's name and version
    */

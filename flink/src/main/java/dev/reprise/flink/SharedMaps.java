@@ -26,6 +26,7 @@ final class SharedMaps {
   private record Forms<K, V>(StoredForm<K> keys, StoredForm<V> values) {}
 
   private final FlinkJob job;
+  private final String operator;
 
   /** A function names a state only as it uses it, so this has those that it keeps in fields. */
   private final Map<String, List<FlinkType<?>>> described = new TreeMap<>();
@@ -35,12 +36,17 @@ final class SharedMaps {
   private Version before = Version.EMPTY;
   private Supplier<Version> table = () -> Version.EMPTY;
 
-  SharedMaps(FlinkJob job, Object function) {
+  SharedMaps(FlinkJob job, String operator, Object function) {
+    this.operator = operator;
     this.job = job;
     for (MapStateDescriptor<?, ?> each : FunctionClass.mapsOf(function)) {
       described.put(each.getName(), DeclaredStates.described(each));
     }
-    described.values().forEach(types -> KeyEquality.check(job, types.getFirst().shape));
+    described.values().forEach(types -> checkKeys(types.getFirst()));
+  }
+
+  private void checkKeys(FlinkType<?> type) {
+    KeyEquality.check(job, type.shape, "a key in the broadcast state of " + operator);
   }
 
   Meaning meaning() {
@@ -68,7 +74,7 @@ final class SharedMaps {
             descriptor.getName(),
             _ -> {
               List<FlinkType<?>> types = DeclaredStates.described(descriptor);
-              KeyEquality.check(job, types.getFirst().shape);
+              checkKeys(types.getFirst());
               return new Forms<>(job.formOf(types.getFirst()), job.formOf(types.getLast()));
             });
   }

@@ -22,14 +22,19 @@ import java.io.UncheckedIOException;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
 import java.lang.classfile.FieldModel;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.constant.ConstantDesc;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -61,6 +66,11 @@ public final class NamedClasses {
   private static final Pattern SERIAL =
       Pattern.compile(
           "java\\.io\\.Serializable\\('(rO0A(?:[A-Za-z0-9+/]{4})*+(?:[A-Za-z0-9+/]{2,3})?)");
+
+  /** The methods by which a class writes itself for Java, for Kryo and for Flink. */
+  private static final Pattern WRITER =
+      Pattern.compile(
+          "write(Object|External)\\(Ljava/io/|write\\(L(com/esotericsoftware/|org/apache/flink/)");
 
   /** How often a scan may lose its snapshot without having got to another key group. */
   private static final int MOST_STALLS = 3;
@@ -218,7 +228,41 @@ public final class NamedClasses {
     after.keySet().stream()
         .filter(it -> !it.startsWith("constant "))
         .forEach(it -> changes.add("%s has gained the %s".formatted(name, it)));
+    if (!versionOf(was).equals(versionOf(is))) {
+      changes.add(name + " has another serialVersionUID");
+    } else if ((writesItself(was) || writesItself(is)) && !Arrays.equals(codeOf(was), codeOf(is))) {
+      changes.add(name + " writes itself, and its code has changed");
+    }
     return changes.isEmpty() ? null : String.join(", and ", changes);
+  }
+
+  private static Optional<ConstantDesc> versionOf(ClassModel type) {
+    return type.fields().stream()
+        .filter(it -> it.fieldName().equalsString("serialVersionUID"))
+        .flatMap(it -> it.findAttribute(Attributes.constantValue()).stream())
+        .map(it -> it.constant().constantValue())
+        .findAny();
+  }
+
+  private static boolean writesItself(ClassModel type) {
+    return type.methods().stream()
+        .anyMatch(it ->
+            WRITER
+                .matcher(it.methodName().stringValue() + it.methodType().stringValue())
+                .lookingAt());
+  }
+
+  /** The same for a class that has only moved within its file. */
+  private static byte[] codeOf(ClassModel type) {
+    return ClassFile.of(
+            ClassFile.ConstantPoolSharingOption.NEW_POOL, ClassFile.StackMapsOption.DROP_STACK_MAPS)
+        .transformClass(
+            type,
+            ClassTransform.transformingMethodBodies((code, part) -> {
+              if (!(part instanceof LineNumber)) {
+                code.with(part);
+              }
+            }));
   }
 
   /** The type of each. */

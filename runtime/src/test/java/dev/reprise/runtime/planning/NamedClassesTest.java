@@ -81,6 +81,27 @@ class NamedClassesTest {
         .isEmpty();
   }
 
+  @Test
+  void aClassThatWritesItselfKeepsItsVersionAndItsCode() throws IOException {
+    String was =
+        """
+        package shop;
+        class Refund implements java.io.Serializable {
+          static final long serialVersionUID = 1;
+          void writeObject(java.io.ObjectOutputStream out) throws Exception { out.writeInt(7); }
+        }
+        """;
+    Path old = jar(was);
+
+    assertThat(new NamedClasses(old, jar(was.replace("= 1", "= 2"))).unfitIn("shop.Refund{}"))
+        .singleElement()
+        .asString()
+        .contains("shop.Refund has another serialVersionUID");
+    assertThat(new NamedClasses(old, jar(was.replace("Int", "Long"))).unfitIn("#shop.Refund('')"))
+        .containsExactly("shop.Refund writes itself, and its code has changed");
+    assertThat(new NamedClasses(old, jar("\n\n" + was)).unfitIn("shop.Refund{}")).isEmpty();
+  }
+
   record Kept() implements Serializable {}
 
   @Test
