@@ -25,7 +25,7 @@ final class RowNames extends LinkedHashMap<String, Integer> {
           "a row with %s does not fit its type, which has %s"
               .formatted(names == null ? row.getArity() + " fields" : names, type.keySet()));
     }
-    Object[] values = new Object[type.size()];
+    @Nullable Object[] values = new @Nullable Object[type.size()];
     type.forEach((name, at) -> values[at] = names == null ? row.getField(at) : row.getField(name));
     return values;
   }

@@ -8,8 +8,10 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,15 +97,13 @@ final class StaleViews {
 
   /** Equal constants count as one, since a replay may have them as one object or as two. */
   private static boolean hasAll(Collection<?> held, Collection<?> shown) {
-    Set<@Nullable Object> constants = new HashSet<>();
-    Set<@Nullable Object> objects = SharedObjects.identitySet();
-    held.forEach(it -> (isConstant(it) ? constants : objects).add(it));
+    Set<Object> constants = new HashSet<>();
+    Set<Object> objects = SharedObjects.identitySet();
+    Function<Object, Set<Object>> setFor =
+        it -> TypeShape.isConstant(it.getClass()) ? constants : objects;
+    held.stream().filter(Objects::nonNull).forEach(it -> setFor.apply(it).add(it));
     return shown.stream()
-        .allMatch(
-            it -> it instanceof Map.Entry || (isConstant(it) ? constants : objects).contains(it));
-  }
-
-  private static boolean isConstant(@Nullable Object value) {
-    return value == null || TypeShape.isConstant(value.getClass());
+        .filter(Objects::nonNull)
+        .allMatch(it -> it instanceof Map.Entry || setFor.apply(it).contains(it));
   }
 }

@@ -210,7 +210,7 @@ public final class RandomProgram extends RichMapFunction<String, String> {
     Map<Integer, Integer> all = new TreeMap<>();
     for (Map.Entry<Object, Object> entry : map.entries()) {
       all.put(keys.number.applyAsInt(entry.getKey()), numberOf(entry.getValue()));
-      keys.refill.apply(entry.getKey(), KEYS);
+      var _ = keys.refill.apply(entry.getKey(), KEYS);
     }
     seen.add(all);
     return seen.toString();
@@ -233,7 +233,7 @@ public final class RandomProgram extends RichMapFunction<String, String> {
         for (Iterator<Map.Entry<Object, Object>> each = map.iterator(); each.hasNext(); ) {
           Object found = each.next().getKey();
           if (keys.number.applyAsInt(found) == number % KEYS) {
-            keys.refill.apply(found, KEYS);
+            var _ = keys.refill.apply(found, KEYS);
             each.remove();
           }
         }
