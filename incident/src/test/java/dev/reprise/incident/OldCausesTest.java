@@ -10,12 +10,15 @@ import dev.reprise.incident.trial.ChangeTally;
 import dev.reprise.incident.trial.EventChanges;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.NoChangeHint;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.sample.Bank.Payment;
 import dev.reprise.replay.sample.TravelCards;
 import dev.reprise.replay.verify.Replay;
@@ -135,6 +138,24 @@ class OldCausesTest {
     }
   }
 
+  private static int mostEpochsOfAPart(Path chain) throws IOException {
+    int most = 0;
+    try (Bundle bundle = Bundle.open(chain);
+        var scratch = new Scratch();
+        ChainParts parts = ChainParts.of(bundle, scratch)) {
+      for (Bundle part : parts.all()) {
+        int epochs = 0;
+        try (Tape tape = part.tape()) {
+          for (Frame frame; (frame = tape.next()) != null; ) {
+            epochs += frame instanceof Frame.Opening ? 1 : 0;
+          }
+        }
+        most = Math.max(most, epochs);
+      }
+    }
+    return most;
+  }
+
   /** Asserts that production's code replays it, and that the fix changes its line. */
   private static Path chainWithTheCause(String account) throws Exception {
     Path chain = chain(lineOf(account));
@@ -162,6 +183,7 @@ class OldCausesTest {
     Path chain = chainWithTheCause(account);
     assertTracedAndKept(account, chain);
     assertThat(contents(chain).edits()).isNull();
+    assertThat(mostEpochsOfAPart(chain)).isLessThan(Selection.Chain.USUAL_EPOCHS + 20);
     assertThat(BundleFetcher.Fetched.of(chain, contents(chain)).toString())
         .contains("It took 2 keys, 5 records and 4 input lines.");
   }

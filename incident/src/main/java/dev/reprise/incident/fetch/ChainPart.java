@@ -314,7 +314,7 @@ final class ChainPart {
     long bytes = 0;
     int count = 0;
     int done = 0;
-    var all = ReadAhead.of(List.copyOf(epochs), window.epochsAtOnce(epochs, 12), keys::candidates);
+    var all = ReadAhead.of(List.copyOf(epochs), window.epochsAtOnce(epochs, 12), keys::sifted);
     while (all.hasNext()) {
       Candidates next = all.next();
       if (!next.segments().isEmpty() || regardless.contains(next.epoch())) {

@@ -62,6 +62,21 @@ record KeyEpochs(
     return new Candidates(epoch, segments, segments.stream().mapToLong(reader::bytes).sum(), true);
   }
 
+  /** As {@link #candidates}, but a small log is read to be sure, since it may have no filter. */
+  Candidates sifted(long epoch) throws IOException {
+    Candidates all = candidates(epoch);
+    if (all.bytes > SMALL_BYTES) {
+      return all;
+    }
+    SliceReader reader = reader(epoch);
+    for (int segment : all.segments) {
+      if (!reader.ofKeys(segment, reader.withTables(keys)).placed().isEmpty()) {
+        return all;
+      }
+    }
+    return new Candidates(epoch, List.of(), 0, true);
+  }
+
   Opened open(Candidates epoch) throws IOException {
     SliceReader reader = reader(epoch.epoch);
     int task = task(epoch.epoch).index();
