@@ -46,13 +46,14 @@ class UnsoundReplaysIT {
 
   @Test
   void aJoinOnAnotherColumnDoesNotLookForRowsUnderTheirOldKeys() throws Exception {
-    String join = "SELECT t.k, COALESCE(u.v, %d) FROM t LEFT JOIN u ON t.k = u.%s";
+    String join =
+        "SELECT t.k || COALESCE(u.k || u.k2, ''), COALESCE(u.v, %d) FROM t LEFT JOIN u ON t.k ="
+            + " u.%s";
     String id = runWithALaterRow(join.formatted(-1, "k"), "a,a,1", "after.k=a");
     script("fix.sql", "t", join.formatted(0, "k2"));
 
     shell.ok("fetch", "p", "--chain", id, "--epochs", 0, "-o", "p.bundle");
-    shell.run("replay", "p.bundle", "--code=fix.sql").exitedWith(CANNOT_VERIFY);
-    shell.run("keep", "p.bundle", "--code=fix.sql", "--project=.").exitedWith(CANNOT_VERIFY);
+    assertRefused("would misread the state", "--epochs");
   }
 
   @Test
