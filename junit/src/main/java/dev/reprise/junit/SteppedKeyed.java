@@ -42,7 +42,10 @@ final class SteppedKeyed extends SteppedTask {
     for (int channel = 0; channel < channels.size(); channel++) {
       Plan.Task producer = channels.get(channel).producer();
       if (inbox.awaits(channel)) {
-        hearFirstWord(channel, producer.index() < producer.operator().partitions().size());
+        hearFirstWord(
+            channel,
+            producer.operator().kind() != Plan.Kind.SOURCE
+                || producer.index() < producer.operator().partitions().size());
       }
     }
   }

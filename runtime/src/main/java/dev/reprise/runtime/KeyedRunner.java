@@ -265,7 +265,7 @@ final class KeyedRunner extends TaskRunner {
       positions = current.batch().positions().toArray();
       positionsUsed = 0;
     }
-    if (!inbox.idle()) {
+    if (!inbox.idle() && (shipper.hasSpoken() || inbox.hasInput())) {
       shipper.sayAwake();
     }
     return current;
@@ -432,6 +432,11 @@ final class KeyedRunner extends TaskRunner {
   @Override
   boolean idle() {
     return driver.idle() && current == null;
+  }
+
+  @Override
+  boolean knowsItsInput() {
+    return shipper.hasSpoken() || inbox.knowsItsInput();
   }
 
   @Override

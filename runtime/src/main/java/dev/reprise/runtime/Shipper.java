@@ -218,6 +218,9 @@ final class Shipper {
     } else if (runner.mustRecordOutputTo(outlet.target())) {
       runner.record(new LogEntry.Output(route, records));
     }
+    if (!outlet.hasSpoken()) {
+      sayAwake();
+    }
     firstBatchBytes = 0;
     // The end is for all consumers to hear together.
     long watermark = watermark() == Long.MAX_VALUE ? runner.lastWatermark() : watermark();
@@ -244,6 +247,9 @@ final class Shipper {
   }
 
   private void say(long idleness, @Nullable Barrier barrier) {
+    if (barrier == null && !runner.knowsItsInput()) {
+      return;
+    }
     long watermark = watermark();
     long last = watermark == Long.MAX_VALUE ? runner.lastWatermark() : watermark;
     for (Outlet outlet : outlets) {
@@ -270,6 +276,11 @@ final class Shipper {
    */
   void sayAwake() {
     outlets.forEach(Outlet::sayAwake);
+  }
+
+  /** Whether consumers have heard from it in this attempt. */
+  boolean hasSpoken() {
+    return outlets.isEmpty() || outlets.getFirst().hasSpoken();
   }
 
   private void stage(Sink sink) {
@@ -329,7 +340,7 @@ final class Shipper {
   private boolean hasNews() {
     for (Outlet outlet : outlets) {
       if (outlet.isNews(watermark(), idleness())) {
-        return true;
+        return runner.knowsItsInput();
       }
     }
     return false;

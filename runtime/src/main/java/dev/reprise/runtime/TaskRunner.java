@@ -178,6 +178,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return idle();
   }
 
+  /** Whether it can tell yet if it has input. Until then its consumers are told nothing. */
+  boolean knowsItsInput() {
+    return true;
+  }
+
   /** As {@link OperatorGauge#held}. Any thread may ask. */
   abstract @Nullable String held();
 

@@ -93,6 +93,12 @@ public enum Rule {
   /** A side's only record stays in an interval join until the key is swept for the other side. */
   LONE_RECORDS(7),
 
+  /**
+   * Records that need their stamps wait until every channel has said whether it has input, and keep
+   * them through a step that reads tables or has several senders.
+   */
+  FIRST_WORDS(8),
+
   /** More records are proved unchanged, so fewer are made again and found not to repeat. */
   WIDER_WITNESS(7);
 

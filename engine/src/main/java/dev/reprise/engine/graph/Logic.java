@@ -143,7 +143,7 @@ public sealed interface Logic {
       return !KeyedFlow.OnTimer.none().equals(onTimer);
     }
 
-    boolean onlyPasses() {
+    public boolean onlyPasses() {
       return onRecord instanceof PassOn;
     }
 

@@ -1,5 +1,6 @@
 package dev.reprise.engine.task;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.FusedStep;
 import dev.reprise.engine.graph.Joined;
@@ -21,19 +22,20 @@ public record TimeUse(
     boolean hasTimers, long lifetimeMillis, boolean readsWatermark, boolean chained) {
   private static final TimeUse NONE = new TimeUse(false, 0, false, false);
 
-  public static TimeUse of(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+  public static TimeUse of(Dataflow dataflow, Plan plan, Plan.Operator operator, int rules) {
     return switch (dataflow.stage(operator.name()).logic()) {
       case Logic.Processed<?, ?, ?, ?> _ when dataflow.asksOnlyWhetherLate(operator.name()) ->
-          new TimeUse(false, 0, false, isChained(dataflow, plan, operator, false));
+          new TimeUse(false, 0, false, isChained(dataflow, plan, operator, false, rules));
       case Logic.Processed<?, ?, ?, ?> it when it.outOfOrder() == null ->
           new TimeUse(
               it.hasTimerFunction(),
               it.lifetimeMillis(),
-              !isForwardedTo(dataflow, plan, operator)
+              !(isForwardedTo(dataflow, plan, operator, rules)
+                      && (it.onlyPasses() || plan.feeding(operator.name()).size() == 1))
                   && WatermarkUse.possibleIn(dataflow.definedBy()),
-              isChained(dataflow, plan, operator, it.hasTimerFunction()));
+              isChained(dataflow, plan, operator, it.hasTimerFunction(), rules));
       case Joined<?, ?, ?, ?> it ->
-          new TimeUse(false, 0, false, isChained(dataflow, plan, operator, it.outer()));
+          new TimeUse(false, 0, false, isChained(dataflow, plan, operator, it.outer(), rules));
       default -> NONE;
     };
   }
@@ -44,22 +46,46 @@ public record TimeUse(
   }
 
   private static boolean isChained(
-      Dataflow dataflow, Plan plan, Plan.Operator operator, boolean timersEmit) {
-    return (operator.parallelism() == 1 || isForwardedTo(dataflow, plan, operator))
+      Dataflow dataflow, Plan plan, Plan.Operator operator, boolean timersEmit, int rules) {
+    return (operator.parallelism() == 1 || isForwardedTo(dataflow, plan, operator, rules))
         && operator.ports().stream()
             .filter(port -> !port.sink())
             .anyMatch(port ->
-                timersEmit || of(dataflow, plan, plan.operator(port.target())).needsStamps());
+                timersEmit
+                    || of(dataflow, plan, plan.operator(port.target()), rules).needsStamps());
   }
 
-  /** Whether the operator is a step whose tasks each take the records of just one task. */
-  public static boolean isForwardedTo(Dataflow dataflow, Plan plan, Plan.Operator operator) {
-    List<Plan.Operator> feeders = plan.feeding(operator.name());
-    return feeders.size() == 1
-        && FusedStep.leaves(dataflow.stage(feeders.getFirst().name()).steps()).stream()
-            .anyMatch(leaf ->
-                leaf instanceof FusedStep.Forwarded<?> it
-                    && feeders.getFirst().ports().get(it.port()).target().equals(operator.name()));
+  /** The operators that send it records. A table's changes are none, and merge with none. */
+  public static List<Plan.Operator> sendersOf(Plan plan, Plan.Operator operator) {
+    return plan.feeding(operator.name()).stream()
+        .filter(it -> it.kind() != Plan.Kind.BROADCAST)
+        .toList();
+  }
+
+  /**
+   * Whether the operator is a step whose tasks each take the records of one task of each sender.
+   */
+  public static boolean isForwardedTo(
+      Dataflow dataflow, Plan plan, Plan.Operator operator, int rules) {
+    List<Plan.Operator> senders = sendersOf(plan, operator);
+    return !senders.isEmpty()
+        && (Rule.FIRST_WORDS.isIn(rules) || plan.feeding(operator.name()).size() == 1)
+        && senders.stream().allMatch(it -> forwards(dataflow, it, operator));
+  }
+
+  private static boolean forwards(Dataflow dataflow, Plan.Operator sender, Plan.Operator step) {
+    return FusedStep.leaves(dataflow.stage(sender.name()).steps()).stream()
+        .anyMatch(leaf ->
+            leaf instanceof FusedStep.Forwarded<?> it
+                && sender.ports().get(it.port()).target().equals(step.name()));
+  }
+
+  /** Whether its records may be those of one ordered partition, each with its stamp. */
+  public static boolean mayStamp(Dataflow dataflow, Plan plan, Plan.Operator sender, int rules) {
+    return !dataflow.isUntimed(plan, sender.name())
+        && (sender.kind() == Plan.Kind.SOURCE
+            || sender.parallelism() == 1
+            || isForwardedTo(dataflow, plan, sender, rules));
   }
 
   /** Whether its results come of timers, and so are in order however its input was merged. */

@@ -19,6 +19,7 @@ import dev.reprise.capture.log.Origin;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
+import dev.reprise.data.record.Rule;
 import dev.reprise.effects.RecordedOutside;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.output.Stamps;
@@ -79,7 +80,7 @@ class BeforeARecordTest {
     Dataflow dataflow = Dataflow.of(code, Map.of());
     Plan plan = dataflow.plan(1, Map.of());
     task = new KeyedTask(dataflow, plan, header(0), state);
-    pacer = new Pacer(TimeUse.of(dataflow, plan, plan.operator("op")));
+    pacer = new Pacer(TimeUse.of(dataflow, plan, plan.operator("op"), Rule.CURRENT));
   }
 
   private static KeyedFlow<Long, Long> keyed(Pipeline pipeline) {

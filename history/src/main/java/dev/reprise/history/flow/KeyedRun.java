@@ -201,7 +201,7 @@ final class KeyedRun extends TaskRun {
     boolean waited =
         ran != null
             && recorded != null
-            && TimeUse.of(ran, wiring.was, recorded.operator()).needsStamps();
+            && TimeUse.of(ran, wiring.was, recorded.operator(), production.rules()).needsStamps();
     long watermark = task().recordedWatermark();
     if (recorded != null && !production.carried().isEmpty()) {
       toRestore.addAll(first.start(recorded).heldRecords());

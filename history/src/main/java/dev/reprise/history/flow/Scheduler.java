@@ -228,6 +228,9 @@ final class Scheduler {
     if (channel == null) {
       return;
     }
+    if (batch.channelWatermark() == Inbox.WOKE) {
+      inbox.noteInput(channel.number);
+    }
     for (ChannelCursor unheard : notRun) {
       if (unheard.sentAt() == Passage.EARLIER) {
         unheard.sayAsRecorded(EndOfInput.plain(was), Passage.EARLIER);
@@ -348,6 +351,9 @@ final class Scheduler {
     untold = null;
     inbox.add(channel.number, batch);
     while (receiver.receive() == null) {
+      if (hearOfInput(running.stream().filter(ChannelCursor::isAwake))) {
+        continue;
+      }
       long graceEnd = graceEnd();
       ChannelCursor other =
           first(graceEnd, it -> !it.isAwake() && it.peek() instanceof Signal next ? next : null);
@@ -360,10 +366,17 @@ final class Scheduler {
         presumeAwake(channel);
       } else if (graceEnd != NO_GRACE && now < graceEnd) {
         now = graceEnd;
-      } else {
+      } else if (!hearOfInput(Stream.concat(running.stream(), notRun.stream()))) {
         throw new IllegalStateException("a task waits for a sender that never speaks");
       }
     }
+  }
+
+  /** Takes some of the channels that records wait for to have input, and says if there were any. */
+  private boolean hearOfInput(Stream<ChannelCursor> channels) {
+    List<ChannelCursor> unheard = channels.filter(it -> inbox.awaits(it.number)).toList();
+    unheard.forEach(it -> inbox.noteInput(it.number));
+    return !unheard.isEmpty();
   }
 
   private void presumeAwake(ChannelCursor waiting) throws IOException {

@@ -34,6 +34,7 @@ class StampsModelTest {
 
   enum Stage {
     STEP,
+    READING,
     WATCH,
     WINDOW
   }
@@ -55,6 +56,10 @@ class StampsModelTest {
       for (int stage = 0; stage < stages.size(); stage++) {
         switch (Stage.valueOf(stages.get(stage))) {
           case STEP -> flow = flow.operator("step" + stage);
+          case READING -> {
+            var rows = pipeline.read("rows" + stage, Long.class).untimed();
+            flow = flow.reading("step" + stage, rows.keyBy(_ -> "").broadcast("table" + stage));
+          }
           case WATCH -> flow = watch(flow, stage);
           case WINDOW -> count(flow);
         }
@@ -120,7 +125,7 @@ class StampsModelTest {
       }
       raise(stage, stamp);
       switch (stages.get(stage)) {
-        case STEP -> take(stage + 1, item, stamp);
+        case STEP, READING -> take(stage + 1, item, stamp);
         case WATCH -> {
           long time = timerOf(item, stage);
           timersOf(stage).keySet().removeIf(other -> (other - time) % KEYS == 0);
@@ -157,7 +162,7 @@ class StampsModelTest {
   }
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 24));
+    return LongStream.range(0, Long.getLong("seeds", 34));
   }
 
   /** Above a parallelism of 1 the results of a keyed operator merge, so it comes last. */
@@ -176,6 +181,9 @@ class StampsModelTest {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
     int parallelism = seed % 2 == 0 ? 1 : 2 + random.nextInt(2);
     List<Stage> stages = stages(random, parallelism);
+    if (seed >= 24 && seed % 4 < 2) {
+      stages.add(0, Stage.READING);
+    }
     long lag = random.nextBoolean() ? 0 : random.nextInt(60);
     List<Item> input = new ArrayList<>();
     for (long time = 0; input.size() < 600; time += random.nextInt(random.nextBoolean() ? 2 : 40)) {

@@ -4,6 +4,7 @@ import dev.reprise.capture.log.ChannelWatermarks;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -92,8 +93,8 @@ public final class Inbox {
   /** The channels whose records are paced if they come from the only partition. */
   private final BitSet paced = new BitSet();
 
-  /** Those of them that have yet to send anything. */
-  private final BitSet unheard = new BitSet();
+  /** Whether a sender that has input says so first, as {@link Outlet#say} does. */
+  private boolean awakeComesFirst;
 
   /** The channels of tables that have yet to reach the watermark that the task started at. */
   private final BitSet tablesBehind = new BitSet();
@@ -140,7 +141,7 @@ public final class Inbox {
   public void ignoreTimeOf(int channel) {
     watermarks.take(channel, Long.MAX_VALUE, 0);
     tablesBehind.clear(channel);
-    unheard.clear(channel);
+    watermarks.unheard.clear(channel);
   }
 
   /** Senders are told only real watermarks, since the lowest numbers are signals to them. */
@@ -164,18 +165,48 @@ public final class Inbox {
   }
 
   /**
-   * Has a source's records wait while they may be those of its only partition, but its other tasks
+   * Has a sender's records wait while they may be those of the only partition, but other channels
    * still hold the watermark back. That ends once each has spoken, which it does before it reads or
    * as soon as it finds nothing to read, and otherwise with the grace of those that are idle.
    */
-  void awaitTasksOf(String source) {
-    channelsOf(source).forEach(paced::set);
-    unheard.or(paced);
+  void awaitTasksOf(String sender) {
+    channelsOf(sender).forEach(paced::set);
+    watermarks.unheard.or(paced);
   }
 
-  /** Whether records may have to wait until this channel has said if it has a partition. */
+  /** Takes every channel for unknown until it has spoken, since it may have ended long ago. */
+  void awaitFirstWords() {
+    watermarks.unheard.set(0, channels.size());
+    awakeComesFirst = true;
+  }
+
+  /** Whether records may have to wait until this channel has said if it has input. */
   public boolean awaits(int channel) {
-    return unheard.get(channel);
+    return !paced.isEmpty() && watermarks.unheard.get(channel);
+  }
+
+  /** Takes a channel to have said that it has input. */
+  public void noteInput(int channel) {
+    noteWord(channel, WOKE);
+  }
+
+  /** Whether some channel is known to have input. */
+  public boolean hasInput() {
+    return watermarks.hasInput();
+  }
+
+  /** Whether that is so, or it is known that none has. */
+  public boolean knowsItsInput() {
+    return !awakeComesFirst
+        || watermarks.unheard.stream().noneMatch(watermarks::isAwake)
+        || hasInput();
+  }
+
+  /** A first word that is a watermark is only the prelude to idleness, or to the end. */
+  private void noteWord(int channel, long said) {
+    if (!awakeComesFirst || said == WOKE || said > Logic.MAX_TIME) {
+      watermarks.unheard.clear(channel);
+    }
   }
 
   /** Whether a table that holds the watermark back has yet to reach the one that was restored. */
@@ -228,7 +259,7 @@ public final class Inbox {
   /** The next batch of this epoch, or null if none is here. */
   public @Nullable Arrival poll() {
     while (true) {
-      if (!early.isEmpty() && !watermarks.mayBeAlone(early.getFirst().channel, unheard)) {
+      if (!early.isEmpty() && !watermarks.mayBeAlone(early.getFirst().channel)) {
         early.reversed().forEach(released::addFirst);
         early.clear();
       }
@@ -254,7 +285,7 @@ public final class Inbox {
     long watermark = watermarks.merged();
     boolean idle = idle();
     boolean awaitedTables = awaitsTables();
-    unheard.clear(next.channel);
+    noteWord(next.channel, next.batch.length() > 0 ? WOKE : next.batch.watermark());
     boolean woke = watermarks.arrived(next.channel, next.batch.watermark(), next.nanos);
     if (next.epoch > epoch && (early.isEmpty() || !isEarly(next))) {
       held.add(next);
@@ -338,9 +369,7 @@ public final class Inbox {
 
   private boolean isEarly(Arrival next) {
     return early.isEmpty()
-        ? paced.get(next.channel)
-            && next.batch.length() > 0
-            && watermarks.mayBeAlone(next.channel, unheard)
+        ? paced.get(next.channel) && next.batch.length() > 0 && watermarks.mayBeAlone(next.channel)
         : next.channel == early.getFirst().channel;
   }
 
@@ -398,7 +427,7 @@ public final class Inbox {
   }
 
   private void hear(int channel, long said, long nanos) {
-    unheard.clear(channel);
+    noteWord(channel, said);
     watermarks.take(channel, said, nanos);
     if (said >= start || Idleness.is(said)) {
       tablesBehind.clear(channel);
@@ -465,7 +494,7 @@ public final class Inbox {
     Objects.requireNonNull(senders).leave();
     return new Heard(
         watermarks.learnt(),
-        unheard.stream().boxed().toList(),
+        watermarks.unheard.stream().boxed().toList(),
         tablesBehind.stream().boxed().toList(),
         start,
         given,
@@ -478,8 +507,8 @@ public final class Inbox {
    */
   void takeOver(Heard heard, long barriersBefore) {
     watermarks.takeOver(heard.watermarks);
-    unheard.clear();
-    heard.unheard.forEach(unheard::set);
+    watermarks.unheard.clear();
+    heard.unheard.forEach(watermarks.unheard::set);
     tablesBehind.clear();
     heard.tablesBehind.forEach(tablesBehind::set);
     start = heard.start;

@@ -82,14 +82,14 @@ public final class KeyedDriver {
       @Nullable ClockTimerIndex clockTimers,
       int sendersRules) {
     Plan.Operator operator = self.operator();
-    TimeUse use = TimeUse.of(dataflow, plan, operator);
+    TimeUse use = TimeUse.of(dataflow, plan, operator, sendersRules);
     this.dataflow = dataflow;
     this.plan = plan;
     this.self = self;
     this.inbox = inbox;
     this.pacer = new Pacer(use);
     this.goesFirst = IdleTargets.mustGoFirst(dataflow, operator);
-    this.forwardedTo = TimeUse.isForwardedTo(dataflow, plan, operator);
+    this.forwardedTo = TimeUse.isForwardedTo(dataflow, plan, operator, sendersRules);
     this.sortsByTime = TimeUse.sortsByTime(dataflow, operator);
     this.canHold =
         use.hasTimers()
@@ -102,15 +102,17 @@ public final class KeyedDriver {
     this.clockTimers = clockTimers;
     task.stampResults(stamping);
 
-    List<Plan.Operator> senders =
-        plan.feeding(operator.name()).stream()
-            .filter(it -> it.kind() != Plan.Kind.BROADCAST)
-            .toList();
-    if (use.needsStamps()
-        && senders.size() == 1
-        && senders.getFirst().kind() == Plan.Kind.SOURCE
-        && !dataflow.isUntimed(plan, operator.name())) {
-      inbox.awaitTasksOf(senders.getFirst().name());
+    List<Plan.Operator> senders = TimeUse.sendersOf(plan, operator);
+    boolean allSpeak = Rule.FIRST_WORDS.isIn(sendersRules);
+    if (allSpeak) {
+      inbox.awaitFirstWords();
+    }
+    for (Plan.Operator sender : senders) {
+      if (use.needsStamps()
+          && TimeUse.mayStamp(dataflow, plan, sender, sendersRules)
+          && (allSpeak || (senders.size() == 1 && sender.kind() == Plan.Kind.SOURCE))) {
+        inbox.awaitTasksOf(sender.name());
+      }
     }
     for (Plan.Operator table : TableCopies.timeless(dataflow, plan, operator)) {
       inbox.channelsOf(table.name()).forEach(inbox::ignoreTimeOf);

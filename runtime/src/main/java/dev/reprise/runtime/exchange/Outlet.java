@@ -90,6 +90,10 @@ public final class Outlet {
     return end.accounts.stream().mapToLong(it -> it.overdraft(epoch)).sum() > MOST_OVERDRAFT_BYTES;
   }
 
+  public boolean hasSpoken() {
+    return spoken;
+  }
+
   /** Says that the producer has input, unless the consumers know. */
   public void sayAwake() {
     if (!spoken || saidIdleness != Idleness.AWAKE) {
@@ -108,12 +112,15 @@ public final class Outlet {
 
   /**
    * Says how the producer stands, after all its records so far. It is idle only once its watermark
-   * has gone, so that may take two calls.
+   * has gone, so that may take two calls. Its first words tell consumers at once whether it has
+   * input, since records of other producers may be waiting for that.
    *
    * @param last its last watermark short of the end, which consumers hear before the end
    */
   public void say(long watermark, long last, long idleness, @Nullable Barrier barrier) {
-    if (watermark == Long.MAX_VALUE && saidWatermark < last) {
+    if (!spoken && watermark != Long.MAX_VALUE && watermark != Inbox.WOKE) {
+      announce(idleness == Idleness.AWAKE ? Inbox.WOKE : watermark, null);
+    } else if (watermark == Long.MAX_VALUE && saidWatermark < last) {
       announce(last, null);
     }
     if (barrier != null || isNewsToAll(watermark, idleness)) {

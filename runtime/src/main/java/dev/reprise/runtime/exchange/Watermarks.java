@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Combines the watermarks of a task's channels into one that never falls: the lowest of those that
@@ -49,6 +50,9 @@ final class Watermarks {
 
   /** The groups that have been awake at any moment of this epoch. */
   private final BitSet awakeInEpoch = new BitSet();
+
+  /** The channels that have yet to say whether they have input. */
+  final BitSet unheard = new BitSet();
 
   private final DriverClock clock;
   private long merged;
@@ -140,7 +144,7 @@ final class Watermarks {
 
   /** Notes that a batch has arrived, which may have to wait, and says if that woke its channel. */
   boolean arrived(int channel, long said, long nanos) {
-    if (said <= Logic.MAX_TIME && byChannel[channel] != Long.MAX_VALUE) {
+    if (said <= Logic.MAX_TIME && byChannel[channel] != Long.MAX_VALUE && !unheard.get(channel)) {
       awakeInEpoch.set(groups[channel]);
     }
     boolean wakes = idleChannels.get(channel) && !Idleness.is(said);
@@ -289,8 +293,12 @@ final class Watermarks {
     return idleChannels.get(channel) && !awakeGroups.get(groups[channel]);
   }
 
-  private boolean isAwake(int channel) {
+  boolean isAwake(int channel) {
     return byChannel[channel] != Long.MAX_VALUE && !idleChannels.get(channel);
+  }
+
+  boolean hasInput() {
+    return IntStream.range(0, byChannel.length).anyMatch(it -> isAwake(it) && !unheard.get(it));
   }
 
   /** Whether every channel outside this one's group is idle or has ended. */
@@ -320,13 +328,13 @@ final class Watermarks {
   }
 
   /**
-   * Whether the only other channels that hold the watermark back are those that may turn out to be
-   * idle: the {@code unheard}, and those that are having their grace.
+   * Whether the only channels of other groups that hold the watermark back are those that may turn
+   * out to be idle: the {@link #unheard}, and those that are having their grace.
    */
-  boolean mayBeAlone(int channel, BitSet unheard) {
+  boolean mayBeAlone(int channel) {
     boolean inDoubt = false;
     for (int other = 0; (inGrace || !unheard.isEmpty()) && other < byChannel.length; other++) {
-      if (other != channel) {
+      if (groups[other] != groups[channel]) {
         if (isAwake(other) && !unheard.get(other)) {
           return false;
         }

@@ -1,0 +1,190 @@
+package dev.reprise.runtime;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Broadcast;
+import dev.reprise.api.Flow;
+import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.PipelineDefinition;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * One ordered partition gives all its timeouts beside a second input that has ended or is empty,
+ * through restarts and moves. After a restart, one of that input's operators opens only once the
+ * first records have been read. {@code -Dseeds=N} tries more.
+ */
+class RestartedStampsModelTest {
+  private static final int PINGS = 300;
+  private static final long TIMEOUT = 40;
+
+  record Ping(long device, long ts) {}
+
+  enum Second {
+    ENDED_TABLE,
+    ENDED_TABLE_OF_A_STEP,
+    ENDED_UNION,
+    ENDED_UNION_BEFORE_A_STEP,
+    IDLE_UNION,
+    IDLE_BEHIND_AN_OPERATOR
+  }
+
+  private static final class Watch implements PipelineDefinition {
+    final Second second;
+    volatile String slowOperator = "none";
+    volatile CountDownLatch mayOpen = new CountDownLatch(0);
+
+    Watch(Second second) {
+      this.second = second;
+    }
+
+    @Override
+    public void define(Pipeline pipeline) {
+      // Each task defines the pipeline as it starts.
+      if (Thread.currentThread().getName().contains("/" + slowOperator + "[")) {
+        try {
+          mayOpen.await();
+        } catch (InterruptedException e) {
+          throw new IllegalStateException(e);
+        }
+      }
+      Flow<Ping> pings = pipeline.read("in", Ping.class).eventTime(Ping::ts, Duration.ZERO);
+      Flow<Ping> other = pipeline.read("other", Ping.class).eventTime(Ping::ts, Duration.ZERO);
+      KeyedFlow<Long, Ping> keyed =
+          switch (second) {
+            case ENDED_TABLE -> byDevice(pings).reading(table(other));
+            case ENDED_TABLE_OF_A_STEP -> byDevice(pings.reading("step", table(other)));
+            case ENDED_UNION, IDLE_UNION -> byDevice(pings.union(other.filter(_ -> false)));
+            case ENDED_UNION_BEFORE_A_STEP ->
+                byDevice(pings.union(other.filter(_ -> false)).operator("step"));
+            case IDLE_BEHIND_AN_OPERATOR ->
+                byDevice(pings.union(byDevice(other).operator("latest").filter(_ -> false)));
+          };
+      keyed
+          .process(
+              "watch",
+              Long.class,
+              Long.class,
+              (ping, state, _) -> state.wakeAt(ping.ts() + TIMEOUT),
+              (_, state, out) -> out.emit(state.time()))
+          .writeTo("out");
+    }
+
+    private static KeyedFlow<Long, Ping> byDevice(Flow<Ping> pings) {
+      return pings.keyBy(Long.class, Ping::device);
+    }
+
+    private static Broadcast<Long, Ping> table(Flow<Ping> rows) {
+      return byDevice(byDevice(rows).operator("latest")).broadcast("table");
+    }
+  }
+
+  @TempDir Path dir;
+  private final Map<Long, Long> timers = new HashMap<>();
+  private final List<String> expected = new ArrayList<>();
+  private long time = 1_000;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noTimeoutIsLost(long seed) throws Exception {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    var watch = new Watch(Second.values()[(int) (seed % Second.values().length)]);
+    boolean idles = watch.second.name().startsWith("IDLE");
+    Path in = Files.createDirectory(dir.resolve("in"));
+    Path other = Files.createDirectory(dir.resolve("other"));
+    Files.writeString(in.resolve("a"), line(0, time));
+    timers.put(0L, time + TIMEOUT);
+    if (!idles) {
+      Files.writeString(other.resolve("a"), line(0, 500));
+    }
+    try (var run = new LocalPipeline(watch, in + "?follow=true&idle=never")) {
+      run.otherInputs.put("other", other + (idles ? "?follow=true" : ""));
+      if (random.nextInt(3) == 0) {
+        run.moving(seed);
+      }
+      run.start(2 + random.nextInt(2))
+          .until(
+              "the end of the second input",
+              () -> {
+                run.commit();
+                return run.snapshots.stream()
+                    .filter(it -> List.of("other", "latest", "table").contains(it.operator()))
+                    .allMatch(it -> it.drained() || (idles && it.idleUpTo() != null));
+              });
+      commitUpToTheLastPing(run);
+      for (int restarts = 0; restarts < 2; restarts++) {
+        run.stopAtTheCommit();
+        ping(in.resolve("a"), random);
+        List<String> slow =
+            run.plan.operators().stream()
+                .map(it -> it.name())
+                .filter(List.of("other", "latest", "table")::contains)
+                .toList();
+        watch.slowOperator = slow.get(random.nextInt(slow.size()));
+        watch.mayOpen = new CountDownLatch(1);
+        try {
+          run.start(1 + random.nextInt(3)).until("the pings", () -> sent(run));
+        } finally {
+          watch.mayOpen.countDown();
+        }
+        commitUpToTheLastPing(run);
+      }
+
+      assertThat(run.committed.get("out"))
+          .as("%s", watch.second)
+          .containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  /** Whether the input has read the pings, and has had its turn to send them. */
+  private static boolean sent(LocalPipeline run) {
+    return run.gauges().stream().anyMatch(it -> it.operator().equals("in") && it.events() >= PINGS);
+  }
+
+  private void commitUpToTheLastPing(LocalPipeline run) throws Exception {
+    run.until(
+        "the last ping",
+        () -> {
+          run.commit();
+          return run.snapshots.stream()
+              .allMatch(it -> !it.operator().equals("watch") || it.watermark() >= time - 1);
+        });
+    run.commit(); // A barrier may have come ahead of the timers that were due.
+  }
+
+  /** The last ping comes after every other device's timeout. */
+  private void ping(Path file, Random random) throws Exception {
+    var text = new StringBuilder();
+    for (int left = PINGS; left > 0; left--) {
+      time += left == 1 ? 10 * TIMEOUT : 7;
+      timers.values().removeIf(due -> due < time && expected.add("" + due));
+      long device = random.nextInt(6);
+      timers.put(device, time + TIMEOUT);
+      text.append(line(device, time));
+    }
+    Files.writeString(file, text, CREATE, APPEND);
+  }
+
+  private static String line(long device, long ts) {
+    return "{\"device\":%d,\"ts\":%d}\n".formatted(device, ts);
+  }
+}
