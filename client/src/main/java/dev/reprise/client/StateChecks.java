@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,8 +78,37 @@ final class StateChecks {
     return zones;
   }
 
-  /** Runs both versions on captures, and compares their keys and totals. */
+  /** Makes the checks that --keep-state overrules, and gives all their reasons in one refusal. */
   void checkMeanings() throws IOException {
+    String held = refusalOfHeld();
+    try {
+      compareMeanings();
+    } catch (IllegalArgumentException e) {
+      throw held == null ? e : new IllegalArgumentException(held + "\n" + e.getMessage(), e);
+    }
+    if (held != null) {
+      throw new IllegalArgumentException(held);
+    }
+  }
+
+  /** A repair has shown that its fix would have sent the records which its state holds. */
+  private @Nullable String refusalOfHeld() {
+    StartingPoint from = upgrade.repaired != null ? upgrade.repaired : upgrade.start;
+    boolean same =
+        upgrade.repaired != null
+            ? UpgradeCheck.meanTheSame(upgrade.inheritedParameters, submission.parameters())
+            : isSameCode();
+    return same
+        ? null
+        : UpgradeCheck.refusalOfHeld(
+            from.version().submission(),
+            from.snapshots(),
+            submission,
+            upgrade.change.kept()::contains);
+  }
+
+  /** Compares both versions' descriptions, and their keys and totals on captures. */
+  private void compareMeanings() throws IOException {
     if (keepsOldState() && !wasTriedByRepair() && !isSameCode()) {
       compareOnCaptures();
     }

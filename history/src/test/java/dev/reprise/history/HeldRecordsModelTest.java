@@ -21,6 +21,7 @@ import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +60,7 @@ class HeldRecordsModelTest {
       long bonus = Long.parseLong(pipeline.parameter("bonus", "0"));
       long dropped = Long.parseLong(pipeline.parameter("dropped", "-1"));
       long period = Long.parseLong(pipeline.parameter("period", "10"));
+      long unit = Long.parseLong(pipeline.parameter("unit", "1"));
       String shape = pipeline.parameter("shape");
       List.of("large", "running", "turnover")
           .forEach(pipeline.read("in", String.class).untimed().filter(_ -> false)::writeTo);
@@ -67,7 +69,9 @@ class HeldRecordsModelTest {
               .read("readings", Reading.class)
               .eventTime(Reading::time, Duration.ZERO)
               .filter(it -> it.amount() != dropped)
-              .map(Reading.class, it -> new Reading(it.key(), it.time(), it.amount() + bonus))
+              .map(
+                  Reading.class,
+                  it -> new Reading(it.key(), it.time(), unit * (it.amount() + bonus)))
               .keyBy(Reading::key);
       Flow<String> seen =
           (shape.contains("expiring") ? keyed.expireAfter(Duration.ofMillis(700)) : keyed)
@@ -79,9 +83,9 @@ class HeldRecordsModelTest {
                     out.emit(
                         "%s read %s at %s by %s"
                             .formatted(it.key(), state.get(), it.time(), state.watermark()));
-                    state.set(it.amount() + (state.get() == null ? 0 : state.get()));
-                    state.wakeAt(
-                        it.time() + (shape.contains("past") && it.amount() % 5 == 0 ? -3 : 10));
+                    long amount = it.amount() / unit;
+                    state.set(amount + (state.get() == null ? 0 : state.get()));
+                    state.wakeAt(it.time() + (shape.contains("past") && amount % 5 == 0 ? -3 : 10));
                   },
                   (key, state, out) -> {
                     LockSupport.parkNanos(nanos);
@@ -144,10 +148,12 @@ class HeldRecordsModelTest {
     writeInput(seed);
     try (var run = start("slow", width(), slow())) {
       int restarts = 0;
+      long restartedAt = 0;
       while (!hasEnded(run)) {
         if (holds(run.commitAfter(0)) && (restarts == 0 || random.nextBoolean())) {
           run.awaitEvents(random.nextInt(2)).start(width(), ALL);
           restarts++;
+          restartedAt = run.history.lastEpoch() + 1;
         }
       }
       run.stop();
@@ -163,6 +169,42 @@ class HeldRecordsModelTest {
       assertThatThrownBy(() -> tryWith(run, Map.of("bonus", "1", "nanos", "0")))
           .isInstanceOf(CannotVerify.class)
           .hasMessageContaining("meter held records");
+      var among = EpochRange.fromEpoch(restartedAt);
+      var subject = new Trial.Subject(null, new Answers().set(Map.of("unit", "2", "nanos", "0")));
+      assertThatThrownBy(
+              () -> Trial.run(run.store, Recording.NAME, subject, among, null, Progress.NONE))
+          .isInstanceOf(CannotVerify.class)
+          .hasMessageContaining("begins with records that meter held");
+    }
+  }
+
+  /** Each version's map and function cancel out, so a record that meets both is wrong. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoTheUpgradesThatAreAccepted(int seed) throws Exception {
+    writeInput(seed);
+    try (var run = start("slow", width(), slow())) {
+      int refused = 0;
+      for (long unit = 2; !hasEnded(run); unit++) {
+        Submission was = run.commitAfter(0).history.committed().submission();
+        var parameters = new HashMap<>(was.parameters());
+        parameters.put("unit", Long.toString(unit));
+        var is =
+            new Submission(
+                was.name(), was.code(), parameters, was.inputs(), was.outputs(), 1, was.capture());
+        List<TaskSnapshot> state = run.history.snapshots();
+        assertThat(UpgradeCheck.refusalOfHeld(was, state, was, _ -> false)).isNull();
+        assertThat(UpgradeCheck.refusalOfHeld(was, state, is, "meter"::equals)).isNull();
+        if (UpgradeCheck.refusalOfHeld(was, state, is, _ -> false) != null) {
+          refused++;
+        } else if (unit % 3 == 0 || holds(run)) {
+          run.restartWith(parameters).start(width(), ALL);
+        }
+      }
+      run.stop();
+
+      assertSameResults(new Published(run), Map.of());
+      assertThat(refused).isPositive();
     }
   }
 

@@ -133,10 +133,13 @@ public sealed interface Request {
    * @param change the last of the manifest
    * @param version the id of the request that made the newest version
    * @param committed likewise, of the version whose state it tried the new code against
-   * @param judged the operators whose state it tried, or was told to keep
+   * @param judged the operators whose state it tried or was told to keep, and the latter again with
+   *     a mark, which a leader of release 0.7.0 passes over
    */
   record Seen(
       long change, String version, int width, long attempt, String committed, List<String> judged) {
+    private static final String KEPT = "kept ";
+
     public static Seen in(History history, List<String> kept) {
       return new Seen(
           history.change(),
@@ -144,7 +147,12 @@ public sealed interface Request {
           history.version().width(),
           history.attempt(),
           history.committed().request(),
-          Stream.concat(withState(history), kept.stream()).toList());
+          Stream.concat(withState(history), kept.stream().flatMap(it -> Stream.of(it, KEPT + it)))
+              .toList());
+    }
+
+    public boolean keeps(String operator) {
+      return judged.contains(KEPT + operator);
     }
 
     public static Stream<String> withState(History history) {

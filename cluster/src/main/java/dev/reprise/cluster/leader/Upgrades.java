@@ -51,14 +51,25 @@ final class Upgrades {
     if (after != null && after != history.lastEpoch() && !hasGoneOn(upgrade.origin(), history)) {
       return RepairedState.outdated(upgrade.pipeline(), after, history.lastEpoch());
     }
-    return upgrade.origin() != null || history.lastEpoch() == 0
-        ? null
-        : UpgradeCheck.refusal(
+    if (upgrade.origin() != null || history.lastEpoch() == 0) {
+      return null;
+    }
+    String unfit =
+        UpgradeCheck.refusal(
             history.committed(),
             history.snapshots(),
             upgrade.submission(),
             upgrade.plan(),
             upgrade.dropped());
+    // A version that has yet to commit was allowed these same records.
+    return unfit != null
+            || UpgradeCheck.isSameCode(history.version().submission(), upgrade.submission())
+        ? unfit
+        : UpgradeCheck.refusalOfHeld(
+            history.committed().submission(),
+            history.snapshots(),
+            upgrade.submission(),
+            upgrade.seen()::keeps);
   }
 
   /** Whether a pipeline that had to stay stopped has not. A command then prepares it again. */

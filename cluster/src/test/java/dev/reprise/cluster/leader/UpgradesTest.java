@@ -90,6 +90,21 @@ class UpgradesTest {
   }
 
   @Test
+  void recordsThatWereHeldSinceTheClientLookedGoToNoOtherCode() {
+    var run = new Run(new StoredObject("run", 1, 0), 0, 0, 0, 0, 0, 0, false, true);
+    var task = new TaskSnapshot("in", 0, 0, List.of(), List.of(run), List.of(), 1, 0, false);
+    History seen = withState(STARTED);
+    History now = after(seen, new Entry.EpochCommitted(1, 2, 0, List.of(task)));
+    Submission other = otherCode(Map.of());
+
+    assertThat(Upgrades.refusal(upgrade(seen, other), now)).startsWith("in holds records");
+    assertThat(Upgrades.refusal(upgrade(seen, other, "in"), now)).isNull();
+    assertThat(Upgrades.refusal(upgrade(seen, SUBMISSION), now)).isNull();
+    History granted = after(now, new Entry.Upgraded("second", other, PLAN));
+    assertThat(Upgrades.refusal(upgrade(granted, other), granted)).isNull();
+  }
+
+  @Test
   void anUpgradeIsNotUndoneUntriedOnceItHasCommitted() {
     History seen =
         after(withState(STARTED), new Entry.Upgraded("second", otherCode(Map.of()), PLAN));

@@ -242,7 +242,7 @@ public final class PipelineRun implements Closeable {
             && (before == null
                 ? capture.epoch().number() > 1
                 : before.attempt() == capture.epoch().attempt());
-    checkStart(capture, resumes);
+    checkStart(capture, resumes || (own == null && isOtherCode));
     recordedStandings = resumes && before != null ? standingsBefore(archive, before) : Map.of();
     standings = completedFuture(recordedStandings);
     if (own == null) {
@@ -478,10 +478,13 @@ public final class PipelineRun implements Closeable {
             capture.version().submission().inputs());
   }
 
-  /** Within an attempt, no log says what the senders of held records had said before them. */
-  private void checkStart(Capture capture, boolean resumes) throws CannotVerify {
+  /**
+   * Within an attempt, no log says what the senders of held records had said before them. And other
+   * code may take only those that it is known to have sent too.
+   */
+  private void checkStart(Capture capture, boolean takesNone) throws CannotVerify {
     for (Plan.Operator operator : requireNonNull(wiring).is.operators()) {
-      if (capture.beginsHolding(operator) && (resumes || !takesHeld(capture, operator))) {
+      if (capture.beginsHolding(operator) && (takesNone || !takesHeld(capture, operator))) {
         throw new CannotVerify(
             "epoch %s begins with records that %s held behind its timers, so this run can't start there. Start before those timers or after them"
                 .formatted(capture.epoch().number(), operator.name()));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -45,6 +46,27 @@ public final class UpgradeCheck {
         submission.inputs(),
         dropped,
         isSameProgram(was.submission(), submission));
+  }
+
+  /**
+   * Held records belong to the program that sent them, since they have passed its steps. Why other
+   * code or parameters can't take them over, or null.
+   *
+   * @param kept whether the user has vouched for an operator, as one must whose held record crashes
+   */
+  public static @Nullable String refusalOfHeld(
+      Submission was, List<TaskSnapshot> snapshots, Submission is, Predicate<String> kept) {
+    List<String> holders =
+        snapshots.stream()
+            .filter(TaskSnapshot::holdsRecords)
+            .map(TaskSnapshot::operator)
+            .distinct()
+            .filter(kept.negate())
+            .toList();
+    return holders.isEmpty() || isSameProgram(was, is)
+        ? null
+        : "%s holds records that wait for its timers, and they have already passed the old code before it. Let it run until those timers have fired, and try again, or start from an epoch before them. If the new code may handle those records as they are, add --keep-state %s"
+            .formatted(String.join(" and ", holders), String.join(" --keep-state ", holders));
   }
 
   /** A fork, or an upgrade that names the same jar, stores it under a name of its own. */
