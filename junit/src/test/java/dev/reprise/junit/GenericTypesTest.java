@@ -11,6 +11,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import java.sql.Timestamp;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.Objects;
@@ -66,6 +67,42 @@ class GenericTypesTest {
   void aGenericTypeNeedsArguments() {
     assertThatThrownBy(() -> new GenericType<String>() {}.asClass())
         .hasMessageContaining("with arguments");
+  }
+
+  record Ranked<T>(long price, T who) implements Comparable<Ranked<T>> {
+    @Override
+    public int compareTo(Ranked<T> other) {
+      return Long.compare(other.price, price);
+    }
+  }
+
+  @Test
+  void aSortedMapsKeyHasNoOrderOfItsOwn() {
+    var key = new GenericType<Ranked<String>>() {}.asClass();
+    PipelineDefinition code =
+        pipeline ->
+            pipeline
+                .read("in", Long.class)
+                .untimed()
+                .keyBy(_ -> "")
+                .keeping(StateField.sortedMap("bids", key, Long.class))
+                .process("best", Long.class, Long.class, (_, _, _) -> {});
+    assertThatThrownBy(() -> TestPipeline.of(() -> code).run())
+        .hasMessageContaining("Ranked has a compareTo");
+  }
+
+  @Test
+  void stateOnItsOwnSaysWhetherItIsASet() {
+    var state = new GenericType<Collection<String>>() {}.asClass();
+    PipelineDefinition code =
+        pipeline ->
+            pipeline
+                .read("in", Long.class)
+                .untimed()
+                .keyBy(_ -> "")
+                .process("seen", state, Long.class, (_, _, _) -> {});
+    assertThatThrownBy(() -> TestPipeline.of(() -> code).run())
+        .hasMessageContaining("Declare it a List or a Set");
   }
 
   record Dated(Date day, java.sql.Date sqlDay, Timestamp exact) {}

@@ -4,6 +4,7 @@ import dev.reprise.types.compiled.KotlinObjects;
 import dev.reprise.types.compiled.MadeCollections;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Collection;
 
 /** Refuses types in new code that the codecs take, but that would fail or misbehave later. */
 public final class NewTypeCheck {
@@ -45,6 +46,13 @@ public final class NewTypeCheck {
   public static void asState(Class<?> root) {
     asStored(root);
     for (NamedType named : new TypeGraph(root).namedTypes()) {
+      // No class file shows what is put here, so a set would come back as a list unnoticed.
+      if (named.structure instanceof TypeGraph.Wrapper(TypeUse type)
+          && type.raw() == Collection.class) {
+        throw TypeGraph.refusal(
+            "a Collection on its own",
+            "a set would come back as a list. Declare it a List or a Set");
+      }
       for (int i = 0; named.structure instanceof ClassStructure it && i < it.parts().size(); i++) {
         String made =
             named.fields.get(i) instanceof TypeNode.Holder

@@ -1,5 +1,6 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.api.GenericType;
 import dev.reprise.api.StateField;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Kind;
@@ -16,13 +17,28 @@ final class SortedKeyCheck {
   private SortedKeyCheck() {}
 
   static void check(StateField.OfSortedMap<?, ?> map) {
+    check(map, map.keyType());
+  }
+
+  /** Release 0.7.0 did not look into a {@link GenericType}, and what it runs must carry on. */
+  static void checkAsNew(StateField<?> field) {
+    if (field instanceof StateField.OfSortedMap<?, ?> map
+        && GenericType.standsForAnother(map.keyType())) {
+      check(
+          map,
+          ((ParameterizedType) map.keyType().getGenericSuperclass()).getActualTypeArguments()[0]);
+    }
+  }
+
+  private static void check(StateField.OfSortedMap<?, ?> map, Type declared) {
     try {
       SortKeys.of(Codecs.of(map.keyType()).schema());
-      refuseOwnOrder(map.keyType(), new HashSet<>());
+      refuseOwnOrder(declared, new HashSet<>());
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "the keys of the sorted map %s are of %s: %s"
-              .formatted(map.name(), map.keyType().getSimpleName(), e.getMessage()),
+              .formatted(
+                  map.name(), GenericType.erasure(map.keyType()).getSimpleName(), e.getMessage()),
           e);
     }
   }

@@ -30,6 +30,9 @@ final class TypeChecks {
       NewTypeCheck.asStored(keyed.keyType());
       keyed.input().classes().forEach(NewTypeCheck::asStored);
       stateTypes(keyed).forEach(NewTypeCheck::asState);
+      if (keyed instanceof Logic.Processed<?, ?, ?, ?> process) {
+        process.fields().forEach(SortedKeyCheck::checkAsNew);
+      }
     }
   }
 
