@@ -427,7 +427,7 @@ public final class Recording implements AutoCloseable {
           deployment.committedBefore(epoch + 1);
         }
         case Report.Recorded done -> recorded = done;
-        case Report.BarrierWanted _ -> {} // The test says when epochs end.
+        case Report.BarrierWanted _, Report.Active _ -> {} // The test says when epochs end.
         case Report other -> throw new AssertionError(other);
       }
     }
