@@ -20,15 +20,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Puts a {@link StateMeaningCheck} of new code to a pipeline's own captures. It only reads. */
 public final class CapturedMeanings {
-  private static final Logger LOG = LoggerFactory.getLogger(CapturedMeanings.class);
-
   private record Side(Path jar, Map<String, String> parameters, Plan plan) {}
 
   private CapturedMeanings() {}
@@ -64,7 +59,8 @@ public final class CapturedMeanings {
     }
   }
 
-  static void check(
+  /** Returns how many records of each operator were tried. */
+  static Map<String, Long> check(
       Store store,
       History history,
       StartingPoint start,
@@ -77,7 +73,11 @@ public final class CapturedMeanings {
     Path oldJar = jarOf(store, start.version());
     try {
       var was = new Side(oldJar, start.version().submission().parameters(), start.version().plan());
-      refuse(refusal(store, history, start, was, new Side(jar, parameters, plan), kept, repairs));
+      Map<String, Long> tried = new TreeMap<>();
+      refuse(
+          refusal(
+              store, history, start, was, new Side(jar, parameters, plan), kept, repairs, tried));
+      return tried;
     } finally {
       Files.delete(oldJar);
     }
@@ -102,7 +102,8 @@ public final class CapturedMeanings {
             new Side(jar, was, repaired.version().plan()),
             new Side(jar, parameters, plan),
             kept,
-            false));
+            false,
+            new TreeMap<>()));
   }
 
   /**
@@ -156,7 +157,8 @@ public final class CapturedMeanings {
               new Side(own, next.submission().parameters(), next.plan()),
               new Side(jar == null ? own : jar, parameters, plan),
               kept,
-              true);
+              true,
+              new TreeMap<>());
       return refusal != null
           ? refusal
           : UpgradeCheck.refusalOfRenaming(next.plan(), start.snapshots(), plan, kept);
@@ -185,7 +187,8 @@ public final class CapturedMeanings {
       Side was,
       Side is,
       List<String> kept,
-      boolean mendsTotals)
+      boolean mendsTotals,
+      Map<String, Long> tried)
       throws IOException {
     List<String> carried =
         is.plan.operators().stream()
@@ -221,14 +224,7 @@ public final class CapturedMeanings {
                   && UpgradeCheck.meanTheSame(was.parameters, is.parameters)
               ? check.refusal()
               : check.refusalUnlessTried();
-      if (refusal == null && !mendsTotals && !check.recordsTried().isEmpty()) {
-        LOG.warn(
-            "Both versions gave the same keys and totals for {}. A change that none of those shows"
-                + " is not noticed",
-            check.recordsTried().entrySet().stream()
-                .map(it -> "%,d captured records of %s".formatted(it.getValue(), it.getKey()))
-                .collect(Collectors.joining(", ")));
-      }
+      tried.putAll(check.recordsTried());
       return refusal;
     }
   }

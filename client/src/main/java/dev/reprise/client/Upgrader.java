@@ -155,7 +155,7 @@ final class Upgrader {
             history.after(new Change(history.change() + 1, history.fence(), 0, List.of(entry))));
       }
       commit.prepare(next, copied);
-      state.noteLateStarts();
+      state.noteLimits();
     } catch (IOException | IllegalArgumentException e) {
       commit.discard();
       throw e;
