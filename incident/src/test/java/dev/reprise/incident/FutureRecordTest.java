@@ -176,7 +176,7 @@ class FutureRecordTest {
       for (int epoch = 0; epoch < 3; epoch++) {
         run.feed(Collections.nCopies(6, new Bank.Payment(1, "a", "b", WRONG, 1))).commit();
       }
-      Files.writeString(dir.resolve("in").resolve("d"), line(WRONG));
+      Files.writeString(dir.resolve("in").resolve("d"), line(WRONG + 1));
       commitFirstLineOfD(run);
     }
   }
