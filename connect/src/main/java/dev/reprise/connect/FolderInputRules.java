@@ -30,6 +30,8 @@ final class FolderInputRules implements InputRules {
 
   @Override
   public boolean changesRecords(String option, @Nullable String recorded, @Nullable String value) {
-    return !List.of("lost", "put-back", "answered", "repeats", "every").contains(option);
+    return !List.of(
+            "lost", "put-back", "answered", "repeats", "replaced", "copies", "others", "every")
+        .contains(option);
   }
 }

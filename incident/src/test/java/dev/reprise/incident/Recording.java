@@ -163,6 +163,8 @@ public final class Recording implements AutoCloseable {
     store.put(name, bytes);
     Map<String, String> inputs = new HashMap<>(moreInputs);
     inputs.putIfAbsent("in", dir.resolve("in") + "?follow=true");
+    // Tests often give each partition the same lines.
+    inputs.replaceAll((_, url) -> url.contains("follow=true") ? url + "&copies=new" : url);
     Map<String, String> outputs = new HashMap<>();
     for (String output : List.of("large", "posted", "running", "turnover")) {
       outputs.put(
