@@ -126,6 +126,20 @@ record PostgresTable(
     }
   }
 
+  /** A key's index does not see such a table's rows, though every query and deletion does. */
+  void refuseIfInherited(Connection connection) throws SQLException {
+    List<String> children =
+        Sql.texts(
+            connection,
+            "SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhparent = ?::oid LIMIT 1",
+            oid);
+    if (kind.equals("r") && !children.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s inherits from %s, so a key could have a row in each; use PARTITION BY, or run ALTER TABLE %1$s NO INHERIT %s"
+              .formatted(children.getFirst(), name, quoted()));
+    }
+  }
+
   String quoted() {
     return beside(name);
   }

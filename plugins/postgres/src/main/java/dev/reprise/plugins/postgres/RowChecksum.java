@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Gatherers;
 
 /**
  * The sum of the hashes of a table's rows. Each output notes what its own writes have added to it,
@@ -19,6 +20,9 @@ record RowChecksum(OwnTables own, String publisher) {
 
   /** Of the marks that say how others' notes stood when a publisher first wrote. */
   private static final String ARRIVALS = "rows before ";
+
+  /** A function takes 100 arguments, and one is the separator. */
+  private static final int COLUMNS_A_CALL = 99;
 
   private String arrival() {
     return ARRIVALS + Sink.Output.writerOf(publisher);
@@ -54,6 +58,10 @@ record RowChecksum(OwnTables own, String publisher) {
     return columns.stream()
         .filter(it -> !it.generated())
         .map(it -> row + "." + it.quoted())
+        .gather(Gatherers.windowFixed(COLUMNS_A_CALL))
+        .map(it ->
+            "CASE WHEN num_nonnulls(%s) > 0 THEN concat_ws('|', %1$s) END"
+                .formatted(String.join(", ", it)))
         .collect(joining(", ", "hashtextextended(concat_ws('|', ", ") COLLATE \"C\", 0)"));
   }
 

@@ -29,6 +29,9 @@ final class RowLoader {
   /** The state of the refusal of a deletion that may not spread. */
   static final String SPREADS = "23R01";
 
+  /** The state of the refusal of a deletion that has left its row. */
+  private static final String SPARED = "23R02";
+
   private static final String PARTS =
       "(SELECT ?::oid UNION SELECT relid FROM pg_partition_tree(?::oid::regclass)) parts (oid)";
 
@@ -55,6 +58,9 @@ final class RowLoader {
    */
   boolean metUnforeseenKey;
 
+  /** Whether the statements are known to work when they are given no rows. */
+  private boolean loadsNoRows;
+
   private int turn;
   private boolean deletes;
 
@@ -64,6 +70,9 @@ final class RowLoader {
     this.fit = fit;
     columns = each(fit.columns(), "%s", ", ");
     key = each(fit.key(), "%s", ", ");
+    if (!key.isEmpty()) {
+      table.refuseIfInherited(connection);
+    }
     hasTriggers =
         !Sql.texts(
                 connection,
@@ -140,8 +149,9 @@ final class RowLoader {
     }
     refuseDeferrableKey();
     try {
-      Sql.run(connection, "EXPLAIN " + upsert());
-      Sql.run(connection, "EXPLAIN " + delete());
+      for (String statement : List.of(summedUpsert(), unsummed(deletedKeys()), delete())) {
+        Sql.run(connection, "EXPLAIN " + statement);
+      }
     } catch (SQLException e) {
       if ("42P10".equals(e.getSQLState())) {
         throw new IllegalArgumentException(
@@ -187,6 +197,11 @@ final class RowLoader {
       if (!RowErrors.include(e)) {
         throw e;
       }
+      Sql.run(connection, "ROLLBACK TO batch");
+      if (!loadsNoRows) {
+        load(_ -> {}, true); // If this fails too, no row is to blame.
+        loadsNoRows = true;
+      }
       Sql.run(connection, "ROLLBACK TO batch; RELEASE batch");
       return e;
     }
@@ -208,14 +223,34 @@ final class RowLoader {
     boolean spreads = deletes && !deleteUnlessItSpreads();
     if (spreads && !maySpread) {
       throw new SQLException("a deletion changes other rows", SPREADS);
+    } else if (deletes && !spreads) {
+      refuseIfSpared();
     }
     if (key.isEmpty()) {
       Sql.run(connection, insertFrom(STAGING));
     } else {
-      summedUpsert();
+      try (Statement statement = connection.createStatement()) {
+        ResultSet found = statement.executeQuery(summedUpsert());
+        metUnforeseenKey |= found.next() && found.getBoolean(2);
+      }
     }
     if (spreads) {
       Sql.run(connection, delete());
+      refuseIfSpared();
+    }
+  }
+
+  /** A policy raises an error at a row that may not be written, but only filters a deletion. */
+  private void refuseIfSpared() throws SQLException {
+    if (table.rowSecurity()
+        && !Sql.texts(
+                connection,
+                "SELECT 1 FROM %s reprise_target, %s LIMIT 1"
+                    .formatted(table.quoted(), deletedKeys()))
+            .isEmpty()) {
+      throw new SQLException(
+          "its row is still there after the DELETE, as when no row-level security policy lets this user delete it",
+          SPARED);
     }
   }
 
@@ -287,7 +322,7 @@ final class RowLoader {
   }
 
   /** The old rows are hashed as they are replaced, which spares looking each key up again. */
-  private void summedUpsert() throws SQLException {
+  private String summedUpsert() {
     String returned = "";
     String unforeseen = "false";
     if (forms.triggered) {
@@ -299,21 +334,14 @@ final class RowLoader {
               : "bool_or((SELECT true FROM %s k WHERE k.reprise_name = %s LIMIT 1) IS NULL)"
                   .formatted(StoredKeys.TABLE, forms.nameIn("reprise_rows"));
     }
-    try (Statement statement = connection.createStatement()) {
-      ResultSet found =
-          statement.executeQuery(
-              "WITH reprise_rows AS (%s %s RETURNING %s AS reprise_hash%s) SELECT %s, %s FROM reprise_rows"
-                  .formatted(
-                      upsert(),
-                      replaced.isEmpty()
-                          ? ""
-                          : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
-                      hashOfRow(),
-                      returned,
-                      change("+ coalesce(sum(reprise_hash), 0)"),
-                      unforeseen));
-      metUnforeseenKey |= found.next() && found.getBoolean(2);
-    }
+    return "WITH reprise_rows AS (%s %s RETURNING %s AS reprise_hash%s) SELECT %s, %s FROM reprise_rows"
+        .formatted(
+            upsert(),
+            replaced.isEmpty() ? "" : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
+            hashOfRow(),
+            returned,
+            change("+ coalesce(sum(reprise_hash), 0)"),
+            unforeseen);
   }
 
   /** What the rows loaded since the last call have added to the table's checksum. */

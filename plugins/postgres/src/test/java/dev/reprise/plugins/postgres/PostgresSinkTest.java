@@ -1033,4 +1033,75 @@ class PostgresSinkTest {
     assertThat(server.sql("SELECT price::numeric, tags FROM t"))
         .containsExactly("12500000.00|{a,NULL}");
   }
+
+  @Test
+  void aKeyedTableMayHaveHundredsOfColumns() throws IOException {
+    List<RowSchema.Field> fields =
+        IntStream.range(0, 250)
+            .mapToObj(
+                i -> new RowSchema.Field("c" + i, RowSchema.Type.of(RowSchema.TypeName.INT), i > 0))
+            .toList();
+    server.sql("CREATE TABLE t (c0 int PRIMARY KEY)");
+    for (int width : List.of(1, 99, 100, 250)) {
+      var schema = new RowSchema(fields.subList(0, width), List.of("c0"));
+      server.sql(
+          String.join(
+              ";",
+              schema.columns().stream()
+                  .map(it -> "ALTER TABLE t ADD IF NOT EXISTS %s int".formatted(it.name()))
+                  .toList()));
+      var row =
+          new TableRow(
+              TableRow.Change.UPSERT, "r", "k", Collections.<@Nullable Object>nCopies(width, width));
+      try (Sink sink = sink("t", "refused", "set-aside")) {
+        sink.check(schema);
+        var part = new RandomSpellingsTest.Rows(schema, List.of(row));
+        sink.publish(new Sink.Output(publisher, ++epoch, Instant.EPOCH, List.of(part)));
+        assertThat(server.sql("SELECT max(c%d) FROM t".formatted(width - 1)))
+            .containsExactly("" + width);
+        assertThat(sink.hasOtherWriters(publisher)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void noRowIsSetAsideForAnErrorThatNeedsNoRow() throws IOException {
+    server.sql(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, link int);
+        CREATE FUNCTION no() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''closed''; END';
+        CREATE TRIGGER no BEFORE INSERT ON t EXECUTE FUNCTION no()
+        """);
+    assertThatIOException()
+        .isThrownBy(() -> change(sink("t", "refused", "set-aside"), new Node(1, 1L)))
+        .withMessageContaining("closed");
+    assertThat(server.sql("TABLE reprise_refused")).isEmpty();
+  }
+
+  @Test
+  void aDeletionThatAPolicyFiltersIsRefused() throws IOException {
+    server.sql(
+        """
+        CREATE USER keeper; GRANT ALL ON SCHEMA public TO keeper;
+        CREATE TABLE t (id int PRIMARY KEY, link int); GRANT ALL ON t TO keeper;
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY most ON t USING (true);
+        CREATE POLICY few ON t AS RESTRICTIVE FOR DELETE USING (id > 1);
+        INSERT INTO t VALUES (1), (2), (3)
+        """);
+    change(sink("t", "user", "keeper"), Node.gone(2), Node.gone(9));
+    assertThatIOException()
+        .isThrownBy(() -> change(sink("t", "user", "keeper"), Node.gone(1), Node.gone(3)))
+        .withMessageContaining("policy");
+    change(sink("t", "user", "keeper", "refused", "set-aside"), Node.gone(1), Node.gone(3));
+    assertThat(server.sql("SELECT id FROM t")).containsExactly("1");
+    assertThat(server.sql("SELECT change FROM reprise_refused")).containsExactly("DELETE");
+  }
+
+  @Test
+  void aKeyedTableIsRefusedOnceAnotherInheritsFromIt() throws IOException {
+    server.sql("CREATE TABLE t (id int PRIMARY KEY, link int)");
+    change(sink("t"), new Node(1, 1L));
+    server.sql("CREATE TABLE u () INHERITS (t); INSERT INTO u VALUES (2, 1)");
+    assertThatThrownBy(() -> change(sink("t"), new Node(2, 2L))).hasMessageContaining("inherits");
+  }
 }
