@@ -48,6 +48,9 @@ final class ChangeLog {
 
   private long changes;
 
+  /** Whether the last message had this table's columns. */
+  private boolean describedOurs;
+
   /** Whether each stretch's snapshot has this transaction. */
   private List<Boolean> copied = List.of();
 
@@ -119,6 +122,8 @@ final class ChangeLog {
 
   private void take(ByteBuffer message) throws SQLException, InterruptedException {
     byte kind = message.get();
+    boolean followsOurColumns = describedOurs;
+    describedOurs = false;
     switch (kind) {
       case 'B' -> {
         commit = new Landmark(message.getLong(), message.getLong());
@@ -140,10 +145,13 @@ final class ChangeLog {
       case 'R' -> {
         if (isOurs(message)) {
           readColumns(message);
+          describedOurs = true;
         }
       }
       case 'I', 'U', 'D' -> {
-        if (isOurs(message) && countChange()) {
+        if (!isOurs(message)) {
+          refuseIfOurs(followsOurColumns);
+        } else if (countChange()) {
           if (commit.lsn() >= watched) {
             checkTable();
           }
@@ -161,6 +169,19 @@ final class ChangeLog {
       throw new IllegalArgumentException(ReplicationSlot.LOST_CHANGES);
     }
     return !repeated && ++changes > position.skip();
+  }
+
+  /**
+   * The server describes a table just before the first change since it was altered, as by {@code
+   * ATTACH PARTITION}. If that change bears another id, it is a parent's, and nothing tells the
+   * table's later changes from its siblings'. The catalog has no trace of this after a detach.
+   */
+  private void refuseIfOurs(boolean followsOurColumns) {
+    if (followsOurColumns && !repeated && !isAllCopied()) {
+      throw new IllegalArgumentException(
+          "the publication %s has given changes of %s as those of a partitioned table, by publish_via_partition_root%s"
+              .formatted(watch.publication(), table.name(), ReplicationSlot.ADVICE));
+    }
   }
 
   private boolean isOurs(ByteBuffer message) {

@@ -43,7 +43,11 @@ final class ChangeQueue implements Source.Reader {
   /** How many items had been added when the last transaction ended. */
   private volatile long wholeItems;
 
-  private volatile boolean full;
+  /** The weight of the items that have been added since then. */
+  private long openBytes;
+
+  /** Whether the transaction that is being added does not fit, even alone. */
+  private volatile boolean overflows;
 
   /** When the log was last seen to end at a place that has been added. */
   volatile Instant caughtUpAt = Instant.MIN;
@@ -62,17 +66,19 @@ final class ChangeQueue implements Source.Reader {
   boolean offer(byte[] line, Supplier<ChangePosition> after) throws InterruptedException {
     var item = new Item(line, after);
     if (!room.tryAcquire(item.weight())) {
-      full = true;
+      overflows = openBytes + item.weight() > MOST_BYTES;
       if (!room.tryAcquire(item.weight(), 1, TimeUnit.SECONDS)) {
         return false;
       }
     }
-    full = false;
+    overflows = false;
+    openBytes += item.weight();
     items.add(item);
     added = after;
     addedItems++;
     if (!isWithinTransaction(after)) {
       wholeItems = addedItems;
+      openBytes = 0;
     }
     return true;
   }
@@ -122,7 +128,7 @@ final class ChangeQueue implements Source.Reader {
   }
 
   private boolean hasMore() {
-    return !items.isEmpty() && (takenItems < wholeItems || full || isWithinTransaction());
+    return !items.isEmpty() && (takenItems < wholeItems || overflows || isWithinTransaction());
   }
 
   @Override

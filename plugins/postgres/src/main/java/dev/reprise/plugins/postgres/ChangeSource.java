@@ -110,7 +110,10 @@ final class ChangeSource implements Source {
   public List<Partition> plan() throws IOException {
     try (Connection connection = connect(url, Map.of())) {
       PostgresTable table = PostgresTable.read(connection, url.table).stored();
-      var _ = PrimaryKey.of(connection, table);
+      PrimaryKey key = PrimaryKey.of(connection, table);
+      if (copies) {
+        key.refuseIfGenerated(table);
+      }
       Sql.run(connection, "TABLE " + table.quoted() + " LIMIT 0");
       expected.check(table);
       slot.check(connection, table);
@@ -170,6 +173,8 @@ final class ChangeSource implements Source {
   @Override
   public Coordinator coordinator() {
     return new Coordinator() {
+      private boolean sawRows;
+
       @Override
       public String advance(String state, Map<String, Cursor> cursors) {
         Cursor rows = cursors.getOrDefault(ROWS, Cursor.START);
@@ -185,7 +190,11 @@ final class ChangeSource implements Source {
       public void committed(String state) {
         if (isLoaded(state)) {
           String[] parts = state.split(" ", 2);
-          handOver.complete(ChangePosition.of(new Cursor(Long.parseLong(parts[0]), parts[1])));
+          var end = ChangePosition.of(new Cursor(Long.parseLong(parts[0]), parts[1]));
+          // If this version has read rows, it has had its excuse for them.
+          handOver.complete(sawRows ? end : startAt(end));
+        } else {
+          sawRows = true;
         }
       }
     };
@@ -225,7 +234,7 @@ final class ChangeSource implements Source {
   private void keepReading(ChangeQueue queue, SlotOrigin origin) {
     try {
       if (!queue.ofRows && queue.end().isStart()) {
-        ChangePosition start = startAt(handOver.get());
+        ChangePosition start = handOver.get();
         queue.offer(new byte[0], () -> start);
       }
       while (!queue.ofRows || queue.end().copying()) {

@@ -46,6 +46,16 @@ record PrimaryKey(List<Part> parts) {
     return new PrimaryKey(found);
   }
 
+  void refuseIfGenerated(PostgresTable table) {
+    for (Part part : parts) {
+      if (table.column(part.name).generated()) {
+        throw new IllegalArgumentException(
+            "the primary key of %s has the generated column %s, which the log leaves out; make it plain with ALTER COLUMN ... DROP EXPRESSION, or choose another key"
+                .formatted(table.name(), part.name));
+      }
+    }
+  }
+
   List<String> quoted() {
     return parts.stream().map(it -> Sql.quote(it.name)).toList();
   }

@@ -121,6 +121,13 @@ record ReplicationSlot(String name, String publication) {
     Optional<Long> confirmed = confirmed(connection);
     require(confirmed.isPresent(), "the slot " + name + " has gone" + ADVICE);
     require(
+        Sql.texts(
+                connection,
+                "SELECT 1 FROM pg_replication_slots WHERE slot_name = ? AND wal_status = 'lost'",
+                name)
+            .isEmpty(),
+        "the server has given up the slot " + name + ", as under max_slot_wal_keep_size" + ADVICE);
+    require(
         confirmed.get() <= read.lsn(),
         "the slot "
             + name

@@ -1,13 +1,16 @@
 package dev.reprise.plugins.postgres;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.fixtures.PostgresServer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -369,5 +372,56 @@ class TableWatchTest extends FollowedTable {
     readUpTo(2);
     catchUp();
     assertThat(changes.getLast().at("/after/v").asDouble()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesThatBoreAParentsNameStopTheInputEvenAfterADetach(boolean viaRoot) throws Exception {
+    followOneRowAfter(
+        "CREATE TABLE #_all (LIKE #) PARTITION BY LIST (id); CREATE PUBLICATION @ FOR TABLE #, #_all WITH (publish_via_partition_root = %s)"
+            .formatted(viaRoot));
+    whileStopped(
+        "ALTER TABLE #_all ATTACH PARTITION # DEFAULT; UPDATE # SET v = 2; ALTER TABLE #_all DETACH PARTITION #");
+    if (viaRoot) {
+      assertThatIOException().isThrownBy(this::catchUp).withMessageContaining("partition_root");
+    } else {
+      catchUp();
+      assertThat(changes).hasSize(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEndOfTheRowsRenewsAnExcuseOnlyForAVersionThatBeginsThere(boolean beginsThere)
+      throws Exception {
+    sql("CREATE TABLE # (id int PRIMARY KEY, v int); ALTER TABLE # REPLICA IDENTITY FULL");
+    options.put("altered", "ignore");
+    open(Cursor.START);
+    Source.Reader rows = reader;
+    while (read(10) != Source.Status.ENDED) {}
+    close();
+    sql("ALTER TABLE # ALTER v TYPE int8; INSERT INTO # VALUES (1, 1)");
+
+    source = newSource();
+    Source.Coordinator coordinator = requireNonNull(source.coordinator());
+    if (!beginsThere) {
+      coordinator.committed("");
+    }
+    coordinator.committed(coordinator.advance("", Map.of("rows", rows.cursor())));
+    reader = source.open(partition("changes"), Cursor.START);
+    if (beginsThere) {
+      readUpTo(1);
+    } else {
+      assertThatIOException().isThrownBy(() -> readUpTo(1)).withMessageContaining("another type");
+    }
+  }
+
+  @Test
+  void aKeyWithAGeneratedColumnIsRefused() throws Exception {
+    sql(
+        "CREATE TABLE # (id int, g int GENERATED ALWAYS AS (id / 9) STORED, PRIMARY KEY (g, id)); ALTER TABLE # REPLICA IDENTITY FULL");
+    assertThatIllegalArgumentException()
+        .isThrownBy(newSource()::plan)
+        .withMessageContaining("generated");
   }
 }
