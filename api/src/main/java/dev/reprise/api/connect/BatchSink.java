@@ -15,6 +15,18 @@ public interface BatchSink extends Sink {
   /** An epoch, as {@link Output} names it. */
   record PublishedEpoch(long epoch, Instant committed) {}
 
+  /**
+   * Says that {@link #publishAll} has added nothing, because only writing showed that some keys name
+   * one row. {@link #storedKeys} now says so, and Reprise puts the epochs in order again.
+   */
+  final class KeysMerged extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public KeysMerged() {
+      super("some of the epochs' keys have turned out to name one row");
+    }
+  }
+
   /** The last epoch of that {@link Output#publisher} which is durable here, or null if none is. */
   @Nullable PublishedEpoch lastPublished(String publisher) throws IOException;
 

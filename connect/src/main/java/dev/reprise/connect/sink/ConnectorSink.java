@@ -200,6 +200,19 @@ public final class ConnectorSink implements PartSink {
   @Override
   public void publishAll(List<CommittedParts> epochs, Footprint commit, PublishingNodes publishers)
       throws IOException {
+    while (true) {
+      try {
+        publishInOrder(epochs, commit, publishers);
+        return;
+      } catch (BatchSink.KeysMerged _) {
+        // The sink knows more keys each time, so this ends.
+      }
+    }
+  }
+
+  private void publishInOrder(
+      List<CommittedParts> epochs, Footprint commit, PublishingNodes publishers)
+      throws IOException {
     var sink = (BatchSink) loaded.sink();
     CommittedParts first = epochs.getFirst();
     BatchSink.PublishedEpoch last = sink.lastPublished(first.publisher());

@@ -35,6 +35,7 @@ final class KeyForms {
       """;
 
   final ColumnFit fit;
+  final KeyIndex index;
 
   /** Whether a trigger sees each row before it is added, and so may change its key. */
   final boolean triggered;
@@ -57,18 +58,9 @@ final class KeyForms {
                     table.oid(),
                     table.oid())
                 .isEmpty();
-    List<String> loose =
-        key.stream().noneMatch(it -> it.category().equals("S"))
-            ? List.of()
-            : Sql.texts(
-                connection,
-                """
-                SELECT attname FROM pg_attribute JOIN pg_collation c ON c.oid = attcollation
-                WHERE attrelid = ?::oid AND NOT collisdeterministic\
-                """,
-                table.oid());
+    index = KeyIndex.of(connection, table, key);
     for (int i = 0; i < key.size(); i++) {
-      rules.add(loose.contains(key.get(i).name()) ? null : rule(field(i), key.get(i)));
+      rules.add(index.parts().get(i).loose() ? null : rule(field(i), key.get(i)));
     }
   }
 
@@ -129,8 +121,9 @@ final class KeyForms {
             .replaceFirst("$1-$2-$3-$4-$5");
   }
 
+  /** Whether the columns store every key just as it is. A trigger may still change it. */
   boolean keepsAllAsGiven() {
-    return !triggered && rules.stream().allMatch(AS_GIVEN::equals);
+    return rules.stream().allMatch(AS_GIVEN::equals);
   }
 
   /** Whether it is known without the server which row each key names, triggers apart. */
@@ -181,11 +174,11 @@ final class KeyForms {
   /** SQL for a UUID that only the keys of one row share. */
   String nameIn(String row) {
     List<String> parts = new ArrayList<>();
-    for (Column column : key) {
-      String value = row + "." + column.quoted();
+    for (KeyIndex.Part part : index.parts()) {
+      String value = row + "." + part.column().quoted();
       // The hashes of numbers leave signs out, and those of JSON brackets too.
       String compared =
-          switch (column.typeName()) {
+          switch (part.type()) {
             case "numeric" -> "trim_scale(%s)::text".formatted(value);
             case "float4", "float8" -> "(%s + 0)::text".formatted(value);
             case "interval" -> "extract(epoch FROM justify_interval(%s))::text".formatted(value);
@@ -193,8 +186,9 @@ final class KeyForms {
               parts.add("translate(%s::text, '0.', '')".formatted(value));
               yield value;
             }
-            case "citext" -> value;
-            default -> value + "::text";
+            // It hashes as the type itself does, in the versions that have such a hash.
+            case "citext" -> "lower(%s::text COLLATE \"default\")".formatted(value);
+            default -> value + "::text" + part.collation();
           };
       parts.add("hash_array_extended(ARRAY[%s], 0)".formatted(compared));
       parts.add("hash_array_extended(ARRAY[%s], 1)".formatted(compared));
@@ -208,10 +202,20 @@ final class KeyForms {
   }
 
   /** The same for any SQL for the key's parts, be it their values or the texts that were sent. */
-  String spelling(IntFunction<String> part) {
+  private String spelling(IntFunction<String> part) {
     return IntStream.range(0, key.size())
         .mapToObj(i -> "%s::%s::text COLLATE \"C\"".formatted(part.apply(i), unrounded(i)))
         .collect(joining(", ", "(ARRAY[", "]::text COLLATE \"C\")"));
+  }
+
+  /** The same for the texts that were sent, in a row of {@link StoredKeys}. */
+  String givenSpelling() {
+    return spelling(i -> "reprise_given_" + i);
+  }
+
+  /** SQL for the name of the row that has a spelling. */
+  String nameOf(String spelling) {
+    return "(SELECT %s FROM (SELECT %s) spelt)".formatted(nameIn("spelt"), columnsOf(spelling));
   }
 
   /** SQL that selects the key's columns from SQL for a {@linkplain #spellingIn spelling}. */

@@ -55,6 +55,7 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
    */
   private final boolean setsAside;
 
+  private final SeenKeys seen = new SeenKeys();
   private @Nullable Connection connection;
   private @Nullable OwnTables ownTables;
 
@@ -178,14 +179,18 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
     var table = PostgresTable.read(own.connection(), own.table().quoted());
     var forms =
         new KeyForms(own.connection(), table, ColumnFit.of(table, schema, url.option("id-column")));
-    if (forms.keepsAllAsGiven()) {
+    var notes = new SpellingNotes(own);
+    boolean changed = seen.triggersChangeKeys(notes, forms);
+    seen.noteQuestion(true);
+    if (!changed && forms.keepsAllAsGiven()) {
       return null;
-    } else if ((forms.areKnown() && !forms.triggered) || rows.isEmpty()) {
+    } else if ((!changed && forms.areKnown()) || rows.isEmpty()) {
       return rows.stream().<@Nullable String>map(forms::knownName).toList();
-    } else if (rows.stream().anyMatch(it -> it.change() == TableRow.Change.INSERT)
-        && new SpellingNotes(own).showUnforeseenKeys()) {
+    } else if (changed
+        && rows.stream().anyMatch(it -> it.change() == TableRow.Change.INSERT)
+        && notes.lackSomeKeys()) {
       throw new IllegalArgumentException(
-          SpellingNotes.UNFORESEEN + ", so nothing shows which keys wrote its rows");
+          TriggeredKeys.blame(own) + ", and nothing shows which keys wrote its earlier rows");
     }
     RowLoader loader = loader(own, schema);
     var keys = new StoredKeys(own.connection(), loader);
@@ -193,9 +198,8 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
       keys.add(row);
     }
     keys.finish();
-    Optional<String> doubted = keys.findGuessAtAnothersRow(loader, new SpellingNotes(own));
-    if (doubted.isPresent()) {
-      throw new IllegalArgumentException(Spellings.doubtAbout(doubted.get()));
+    if (changed) {
+      var _ = new TriggeredKeys(own, loader, keys).place(seen.merged);
     }
     return keys.names();
   }
@@ -267,6 +271,20 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
     use(own -> {
       begin(own.connection());
       own.advance(after, outputs.getLast());
+      try {
+        load(own, outputs);
+      } catch (KeysMerged e) {
+        own.connection().rollback();
+        own.connection().setAutoCommit(true);
+        throw e;
+      }
+      commit(own.connection());
+      seen.notePublished();
+      return true;
+    });
+  }
+
+  private void load(OwnTables own, List<Output> outputs) throws SQLException, IOException {
       List<List<Part>> alike = new ArrayList<>();
       for (Output output : outputs) {
         boolean begun = false;
@@ -286,9 +304,6 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
       if (!alike.isEmpty()) {
         load(own, outputs.getLast().publisher(), alike);
       }
-      commit(own.connection());
-      return true;
-    });
   }
 
   /** The parts have one schema, and are grouped by their epochs. */
@@ -297,9 +312,13 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
     RowLoader loader = loader(own, epochs.getFirst().getFirst().schema());
 
     boolean rewinds = epochs.getFirst().getFirst().rewinds();
+    if (rewinds) {
+      seen.noteQuestion(false); // A rewind has its order already.
+    }
     new RowBatches(
             own,
             loader,
+            seen,
             (row, reason) -> refuse(own, publisher, row, loader.fit.schema(), reason, rewinds))
         .load(epochs);
     if (!loader.fit.key().isEmpty()) {

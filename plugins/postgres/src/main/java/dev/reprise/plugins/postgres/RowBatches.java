@@ -17,9 +17,6 @@ final class RowBatches {
   /** How much longer the server may be silent for each row of a statement. */
   private static final int MILLIS_A_ROW = 5;
 
-  /** The state of an upsert that meets a row which it has just written. */
-  private static final String ONE_ROW_TWICE = "21000";
-
   interface Refusal {
     void of(TableRow row, String reason) throws SQLException;
   }
@@ -27,12 +24,14 @@ final class RowBatches {
   private final Connection connection;
   private final OwnTables own;
   private final RowLoader loader;
+  private final SeenKeys seen;
   private final Refusal refusal;
 
-  RowBatches(OwnTables own, RowLoader loader, Refusal refusal) throws SQLException {
+  RowBatches(OwnTables own, RowLoader loader, SeenKeys seen, Refusal refusal) throws SQLException {
     connection = own.connection();
     this.own = own;
     this.loader = loader;
+    this.seen = seen;
     this.refusal = refusal;
     // A constraint that failed only at the commit would not say which row broke it.
     Sql.run(connection, "SET CONSTRAINTS ALL IMMEDIATE");
@@ -51,25 +50,56 @@ final class RowBatches {
           Runnable::run,
           usual == 0 ? 0 : Math.clamp(usual + rows * MILLIS_A_ROW, 1, Integer.MAX_VALUE));
       List<Epoch> batch = epochs.subList(from, to).stream().map(Epoch::asGiven).toList();
-      if (loader.forms.keepsAllAsGiven()) {
-        load(batch, refusal);
-      } else if (!loadIfKeptAsGiven(batch)) {
-        var spellings = new Spellings(own, loader, batch);
-        Set<String> refused = new HashSet<>();
-        load(
-            spellings.epochs(),
-            (row, reason) -> {
-              refusal.of(row, reason);
-              refused.add(row.id());
-            });
-        spellings.finish(refused);
+      if (!loader.forms.triggered) {
+        loadBatch(batch);
+      } else if (seen.triggersChangeKeys(new SpellingNotes(own), loader.forms)
+          || !loadIfTriggersKeepKeys(batch)) {
+        loader.followsTriggers = true;
+        loadBySpellings(batch);
+        loader.followsTriggers = false;
+        loader.metUnforeseenKey = false;
       }
     }
     connection.setNetworkTimeout(Runnable::run, usual);
   }
 
+  /** The load itself shows whether they do. If not, it is rolled back. */
+  private boolean loadIfTriggersKeepKeys(List<Epoch> batch) throws SQLException, IOException {
+    Sql.run(connection, "SAVEPOINT triggers");
+    loadBatch(batch);
+    boolean kept = !loader.metUnforeseenKey;
+    Sql.run(connection, kept ? "RELEASE triggers" : "ROLLBACK TO triggers; RELEASE triggers");
+    loader.metUnforeseenKey = false;
+    return kept;
+  }
+
+  private void loadBatch(List<Epoch> batch) throws SQLException, IOException {
+    if (loader.forms.keepsAllAsGiven()) {
+      load(batch, refusal);
+    } else if (!loadIfKeptAsGiven(batch)) {
+      loadBySpellings(batch);
+    }
+  }
+
+  private void loadBySpellings(List<Epoch> batch) throws SQLException, IOException {
+    var spellings = new Spellings(own, loader, batch, refusal);
+    if (loader.followsTriggers) {
+      seen.noteChangedKeys(spellings.sharing());
+    }
+    Set<String> refused = new HashSet<>();
+    load(
+        spellings.epochs(),
+        (row, reason) -> {
+          refusal.of(row, reason);
+          refused.add(row.id());
+        });
+    spellings.finish(refused);
+  }
+
   private void load(List<Epoch> batch, Refusal onRefusal) throws SQLException, IOException {
-    if (loader.tryToLoad(lastRows(batch), true) != null) {
+    // A load that has to be done again for its triggers need not find what is refused.
+    if (loader.tryToLoad(lastRows(batch), true) != null
+        && (loader.followsTriggers || !loader.metUnforeseenKey)) {
       for (Epoch epoch : batch) {
         new RowSieve(connection, loader, onRefusal, epoch).load();
       }
@@ -90,37 +120,9 @@ final class RowBatches {
       return false;
     }
     Sql.run(connection, "SAVEPOINT as_given");
-    boolean loaded = loader.forms.triggered ? loadPastTriggers(batch) : loadAsGiven(batch);
+    boolean loaded = loadAsGiven(batch);
     Sql.run(connection, loaded ? "RELEASE as_given" : "ROLLBACK TO as_given; RELEASE as_given");
     return loaded;
-  }
-
-  /** The load itself shows what they make of a row's key, so only deletions need a trial. */
-  private boolean loadPastTriggers(List<Epoch> batch) throws SQLException, IOException {
-    var deletions = new StoredKeys(connection, loader);
-    lastRows(batch)
-        .readInto(row -> {
-          if (RowSieve.deletes(row)) {
-            deletions.add(row);
-          }
-        });
-    deletions.finish();
-    loader.expectsKeysAsGiven = true;
-    try {
-      if (!deletions.areAsGiven() || !loadAsGiven(batch) || loader.metUnforeseenKey) {
-        return false;
-      }
-    } catch (SQLException e) {
-      if (ONE_ROW_TWICE.equals(e.getSQLState())) {
-        return false;
-      }
-      throw e;
-    } finally {
-      loader.expectsKeysAsGiven = false;
-      loader.metUnforeseenKey = false;
-    }
-    Sql.run(connection, "DROP TABLE " + StoredKeys.TABLE);
-    return true;
   }
 
   /** If it returns false, what it has loaded must be rolled back. */

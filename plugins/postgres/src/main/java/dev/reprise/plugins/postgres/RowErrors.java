@@ -9,8 +9,11 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** Tells a row's refusal from a failure that any other row would have met too. */
 final class RowErrors {
-  /** Bad data, a constraint, a view's check, a value past a limit, and what a trigger raises. */
-  private static final Set<String> CLASSES = Set.of("22", "23", "44", "54", "P0");
+  /**
+   * Two keys that become one, bad data, a constraint, a view's check, a value past a limit, and what
+   * a trigger raises.
+   */
+  private static final Set<String> CLASSES = Set.of("21", "22", "23", "44", "54", "P0");
 
   /**
    * What types such as ltree, hstore and regclass say of text that they can't parse. From a

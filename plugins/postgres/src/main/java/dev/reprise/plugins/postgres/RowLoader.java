@@ -32,6 +32,9 @@ final class RowLoader {
   /** The state of the refusal of a deletion that has left its row. */
   private static final String SPARED = "23R02";
 
+  /** The state of an upsert that meets a row which it has just written. */
+  private static final String ONE_ROW_TWICE = "21000";
+
   private static final String PARTS =
       "(SELECT ?::oid UNION SELECT relid FROM pg_partition_tree(?::oid::regclass)) parts (oid)";
 
@@ -50,11 +53,12 @@ final class RowLoader {
   /** What a row sets in the one that it replaces. */
   private final List<Column> replaced;
 
-  /** Whether triggers are expected to change no row's key, so that only deletions had a trial. */
-  boolean expectsKeysAsGiven;
+  /** Whether {@link StoredKeys} has what triggers make of the keys. If not, they should keep them. */
+  boolean followsTriggers;
 
   /**
-   * Whether a trigger has given a row another key than was expected, even in a load since undone.
+   * Whether a trigger has given a row another key than was expected, even in a load since undone, or
+   * may have given one to the row that a deletion means.
    */
   boolean metUnforeseenKey;
 
@@ -148,17 +152,8 @@ final class RowLoader {
       return;
     }
     refuseDeferrableKey();
-    try {
-      for (String statement : List.of(summedUpsert(), unsummed(deletedKeys()), delete())) {
-        Sql.run(connection, "EXPLAIN " + statement);
-      }
-    } catch (SQLException e) {
-      if ("42P10".equals(e.getSQLState())) {
-        throw new IllegalArgumentException(
-            "the table %s needs a primary key or a unique index on just the output's key, which is %s"
-                .formatted(table.name(), fit.schema().key()));
-      }
-      throw e;
+    for (String statement : List.of(summedUpsert(), unsummed(deletedKeys()), delete())) {
+      Sql.run(connection, "EXPLAIN " + statement);
     }
   }
 
@@ -197,6 +192,7 @@ final class RowLoader {
       if (!RowErrors.include(e)) {
         throw e;
       }
+      metUnforeseenKey |= forms.triggered && ONE_ROW_TWICE.equals(e.getSQLState());
       Sql.run(connection, "ROLLBACK TO batch");
       if (!loadsNoRows) {
         load(_ -> {}, true); // If this fails too, no row is to blame.
@@ -218,6 +214,9 @@ final class RowLoader {
     }
     stage(rows);
     if (deletes) {
+      if (forms.triggered && !followsTriggers) {
+        metUnforeseenKey |= TriggeredKeys.mayMeanATidiedRow(connection, this, lastOfEachKey());
+      }
       Sql.run(connection, unsummed(deletedKeys()));
     }
     boolean spreads = deletes && !deleteUnlessItSpreads();
@@ -304,7 +303,7 @@ final class RowLoader {
   }
 
   String hasKeyOf(String row) {
-    return each(fit.key(), "reprise_target.%1$s = " + row + ".%1$s", " AND ");
+    return forms.index.equates("reprise_target", row);
   }
 
   /** The columns of its {@link RowChecksum}, in the table's order. */
@@ -328,15 +327,15 @@ final class RowLoader {
     if (forms.triggered) {
       returned = each(fit.key(), ", reprise_target.%s", "");
       unforeseen =
-          expectsKeysAsGiven
-              ? "EXISTS (SELECT %s FROM reprise_rows EXCEPT SELECT %1$s FROM %s WHERE NOT reprise_deleted)"
-                  .formatted(key, STAGING)
-              : "bool_or((SELECT true FROM %s k WHERE k.reprise_name = %s LIMIT 1) IS NULL)"
-                  .formatted(StoredKeys.TABLE, forms.nameIn("reprise_rows"));
+          followsTriggers
+              ? "bool_or((SELECT true FROM %s k WHERE k.reprise_name = %s LIMIT 1) IS NULL)"
+                  .formatted(StoredKeys.TABLE, forms.nameIn("reprise_rows"))
+              : "EXISTS (SELECT %s FROM reprise_rows s EXCEPT SELECT %1$s FROM %s s WHERE NOT reprise_deleted)"
+                  .formatted(forms.index.in("s"), STAGING);
     }
     return "WITH reprise_rows AS (%s %s RETURNING %s AS reprise_hash%s) SELECT %s, %s FROM reprise_rows"
         .formatted(
-            upsert(),
+            upsert(lastOfEachKey() + " WHERE NOT reprise_deleted"),
             replaced.isEmpty() ? "" : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
             hashOfRow(),
             returned,
@@ -410,7 +409,7 @@ final class RowLoader {
     stage(rows);
     return Sql.query(
             connection,
-            "SELECT count(*) FROM %s JOIN %s USING (%s)".formatted(STAGING, table.quoted(), key),
+            "SELECT count(*) FROM %s s JOIN %s reprise_target ON %s".formatted(STAGING, table.quoted(), hasKeyOf("s")),
             row -> row.getLong(1))
         .getFirst();
   }
@@ -420,7 +419,7 @@ final class RowLoader {
     turn = 0;
     deletes = false;
     CopyWriter.copy(connection, STAGING, rows, this::stageRow);
-    if (deletes && forms.triggered) {
+    if (deletes && followsTriggers) {
       // No trigger changes a deletion's key as it does a row's.
       Sql.run(
           connection,
@@ -442,8 +441,8 @@ final class RowLoader {
 
   /** Only the pipeline's keys tell which rows a trigger will make one. */
   private String lastOfEachKey() {
-    return "(SELECT DISTINCT ON (%s) * FROM %s ORDER BY %1$s, reprise_turn DESC) reprise_last"
-        .formatted(forms.triggered ? "reprise_key" : key, STAGING);
+    return "(SELECT DISTINCT ON (%s) * FROM %s s ORDER BY %1$s, reprise_turn DESC) reprise_last"
+        .formatted(forms.triggered ? "reprise_key" : forms.index.in("s"), STAGING);
   }
 
   private String delete() {
@@ -454,10 +453,11 @@ final class RowLoader {
     return "%s WHERE reprise_deleted AND %s".formatted(lastOfEachKey(), hasKeyOf("reprise_last"));
   }
 
-  private String upsert() {
-    return "%s WHERE NOT reprise_deleted ON CONFLICT (%s) DO %s"
+  /** SQL that writes these rows, which come with a condition. */
+  String upsert(String rows) {
+    return "%s ON CONFLICT (%s) DO %s"
         .formatted(
-            insertFrom(lastOfEachKey()),
+            insertFrom(rows),
             key,
             replaced.isEmpty()
                 ? "NOTHING"

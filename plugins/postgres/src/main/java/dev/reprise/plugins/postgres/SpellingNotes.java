@@ -4,8 +4,6 @@ import java.sql.Array;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * table, with the table's name as their family, since a table's own marks are read whole.
  */
 record SpellingNotes(OwnTables own) {
-  static final String UNFORESEEN =
-      "its triggers change keys in another way than they do in a trial";
+  /** The name of the note that rows whose keys triggers had changed may have gone with theirs. */
+  private static final String FORGOTTEN = "forgotten keys";
 
   private String where() throws SQLException {
     return "table_name = '' AND family = " + Sql.literal(own.connection(), own.table().name());
@@ -39,43 +37,50 @@ record SpellingNotes(OwnTables own) {
         : "NULL::text[]";
   }
 
-  /** Finds one of these spellings that was the last to write a row which the table still has. */
-  Optional<String> findWriter(Set<String> spellings, RowLoader loader) throws SQLException {
-    if (spellings.isEmpty()) {
-      return Optional.empty();
-    }
-    return Sql.texts(
+  /** SQL for each spelling that has written a row, as {@code given}, with its {@code stored} one. */
+  String writers() throws SQLException {
+    return """
+        SELECT writer AS name, given COLLATE "C" AS given, note[2] COLLATE "C" AS stored
+        FROM (SELECT writer, mark::text[] AS note FROM %s WHERE %s OFFSET 0) notes, unnest(note[1:1] || note[3:]) given
+        WHERE note[2] IS NOT NULL\
+        """
+        .formatted(marks(), where());
+  }
+
+  /** Whether triggers have made a key into one that the index takes for another. */
+  boolean showChangedKeys(KeyForms forms) throws SQLException {
+    return lackSomeKeys()
+        || !Sql.texts(
+                own.connection(),
+                "SELECT 1 FROM (%s) writers WHERE CASE WHEN given <> stored THEN %s::text <> name END LIMIT 1"
+                    .formatted(writers(), forms.nameOf("given")))
+            .isEmpty();
+  }
+
+  /** Whether triggers have changed keys whose rows the notes do not show. */
+  boolean lackSomeKeys() throws SQLException {
+    return has(FORGOTTEN) || showUnforeseenKeys();
+  }
+
+  void noteForgottenKeys() throws SQLException {
+    replace(Map.of(FORGOTTEN, List.of("forgotten")));
+  }
+
+  private boolean has(String name) throws SQLException {
+    return !Sql.texts(
             own.connection(),
-            """
-            SELECT reprise_note[1] FROM (SELECT mark::text[] AS reprise_note FROM %s WHERE %s OFFSET 0) notes
-            WHERE CASE WHEN reprise_note[1] = ANY (?) THEN EXISTS (
-              SELECT FROM %s reprise_target, (SELECT %s) k WHERE %s) END LIMIT 1\
-            """
-                .formatted(
-                    marks(),
-                    where(),
-                    loader.table.quoted(),
-                    loader.forms.columnsOf("reprise_note[2]"),
-                    loader.hasKeyOf("k")),
-            (Object) spellings.toArray(String[]::new))
-        .stream()
-        .findFirst();
+            "SELECT 1 FROM %s WHERE %s AND writer = ?".formatted(marks(), where()),
+            name)
+        .isEmpty();
   }
 
   static List<String> read(@Nullable Array note) throws SQLException {
     return note == null ? List.of() : List.of((String[]) note.getArray());
   }
 
-  /**
-   * Whether the triggers, as they are now, have ever given a row a key that their trial did not
-   * foresee.
-   */
+  /** Whether the triggers, as they are now, have ever given one row different keys in two loads. */
   boolean showUnforeseenKeys() throws SQLException {
-    return !Sql.texts(
-            own.connection(),
-            "SELECT 1 FROM %s WHERE %s AND writer = ?".formatted(marks(), where()),
-            nameOfTriggers())
-        .isEmpty();
+    return has(nameOfTriggers());
   }
 
   void noteUnforeseenKeys() throws SQLException {

@@ -13,7 +13,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,21 +46,16 @@ final class Spellings {
     }
   }
 
-  private record Change(
-      int turn,
-      String id,
-      String key,
-      boolean deletes,
-      Spelling spelling,
-      @Nullable String answer) {}
+  private record Change(int turn, String id, String key, boolean deletes, Spelling spelling) {}
 
   /** Follows one row of the table at a time. */
   private interface Follower {
-    void take(SpeltRow row, Change change) throws SQLException;
+    void take(SpeltRow row, Change change);
 
     void end(String name, SpeltRow row, List<String> note) throws SQLException, IOException;
   }
 
+  private final OwnTables own;
   private final Connection connection;
   private final RowLoader loader;
   private final SpellingNotes notes;
@@ -76,7 +70,9 @@ final class Spellings {
   /** The id of a deletion that is its key's last change, and whose row the table did not have. */
   private final Optional<String> missing;
 
-  Spellings(OwnTables own, RowLoader loader, List<Epoch> given) throws SQLException, IOException {
+  Spellings(OwnTables own, RowLoader loader, List<Epoch> given, RowBatches.Refusal refusal)
+      throws SQLException, IOException {
+    this.own = own;
     connection = own.connection();
     this.loader = loader;
     notes = new SpellingNotes(own);
@@ -87,7 +83,10 @@ final class Spellings {
       epoch.all.readInto(keys::add);
     }
     keys.finish();
-    missing = loader.forms.triggered ? findMissing() : Optional.empty();
+    if (loader.followsTriggers) {
+      followTriggers(new TriggeredKeys(own, loader, keys), given, refusal);
+    }
+    missing = loader.followsTriggers ? findMissing() : Optional.empty();
     findOdd();
     plan();
     nameShared(given);
@@ -99,6 +98,49 @@ final class Spellings {
 
   List<Epoch> epochs() {
     return epochs;
+  }
+
+  /** Refuses the deletions that may miss their rows. */
+  private void followTriggers(TriggeredKeys keys, List<Epoch> given, RowBatches.Refusal refusal)
+      throws SQLException, IOException {
+    keys.learnFromWrites();
+    idle.or(keys.place(Map.of()));
+    List<TableRow> unplaced = new ArrayList<>();
+    int[] turn = {0};
+    for (Epoch epoch : idle.isEmpty() ? List.<Epoch>of() : given) {
+      epoch.all.readInto(row -> {
+        if (idle.get(turn[0]++)) {
+          unplaced.add(row);
+        }
+      });
+    }
+    String reason = unplaced.isEmpty() ? "" : doubt();
+    for (TableRow deletion : unplaced) {
+      refusal.of(deletion, reason);
+    }
+    Sql.update(
+        connection,
+        "DELETE FROM %s WHERE reprise_turn = ANY (?)".formatted(StoredKeys.TABLE),
+        (Object) idle.stream().toArray());
+  }
+
+  private String doubt() throws SQLException {
+    return TriggeredKeys.blame(own)
+        + ", and nothing shows which row this deletion names; if it has one, delete that yourself";
+  }
+
+  /** The spellings that share a row with another key, each with its stored one. */
+  Map<String, String> sharing() throws SQLException {
+    Map<String, String> found = new HashMap<>();
+    if (!shared.isEmpty()) {
+      Sql.query(
+              connection,
+              "SELECT DISTINCT given, stored FROM %s WHERE key = ANY (?)".formatted(ODD),
+              row -> Map.entry(row.getString(1), row.getString(2)),
+              (Object) shared.keySet().toArray(String[]::new))
+          .forEach(it -> found.put(it.getKey(), it.getValue()));
+    }
+    return found;
   }
 
   private Optional<String> findMissing() throws SQLException {
@@ -120,13 +162,12 @@ final class Spellings {
         connection,
         """
         CREATE TEMP TABLE %s ON COMMIT DROP AS SELECT * FROM (
-          SELECT *, bool_and(given = stored AND coalesce(held, given) = given AND note IS NULL AND NOT unsure) OVER alike
+          SELECT *, bool_and(given = stored AND coalesce(held, given) = given AND note IS NULL) OVER alike
             AND min(key) OVER alike = max(key) OVER alike AS plain
           FROM (SELECT *, %s AS note FROM (
             SELECT %s AS name, reprise_turn AS turn, reprise_record AS id, reprise_key::text COLLATE "C" AS key,
-              reprise_deleted AS deletes, %s AS given, %s AS stored, reprise_answer AS answer,
-              (SELECT %s FROM %s reprise_target WHERE %s) AS held,
-              %s AND reprise_deleted AND reprise_answer IS DISTINCT FROM '%s' AS unsure
+              reprise_deleted AS deletes, %s AS given, %s AS stored,
+              (SELECT %s FROM %s reprise_target WHERE %s) AS held
             FROM %s k OFFSET 0) named OFFSET 0) noted
           WINDOW alike AS (PARTITION BY name)) judged
         WHERE NOT plain\
@@ -135,76 +176,39 @@ final class Spellings {
                 ODD,
                 notes.of("name"),
                 forms.nameIn("k"),
-                forms.spelling(i -> "reprise_given_" + i),
+                forms.givenSpelling(),
                 forms.spellingIn("k"),
                 forms.spellingIn("reprise_target"),
                 loader.table.quoted(),
                 loader.hasKeyOf("k"),
-                forms.triggered,
-                TriggerTrial.CERTAIN,
                 StoredKeys.TABLE));
   }
 
   private void plan() throws SQLException, IOException {
-    boolean changesKeys =
-        loader.forms.triggered
-            && (notes.exist()
-                || !Sql.texts(connection, "SELECT 1 FROM " + ODD + " WHERE given <> stored LIMIT 1")
-                    .isEmpty());
-    Map<String, Change> unplaced = new HashMap<>();
     follow(
         new Follower() {
           private @Nullable String usual;
 
-          // The keys whose deletions have found that they wrote this row.
-          private final Set<String> placed = new HashSet<>();
-
           @Override
-          public void take(SpeltRow row, Change change) throws SQLException {
+          public void take(SpeltRow row, Change change) {
             if (usual == null) {
               usual = change.key;
             } else if (!usual.equals(change.key)) {
               shared.put(usual, usual);
               shared.put(change.key, usual);
             }
-            if (!change.deletes) {
+            if (change.deletes) {
+              idle.set(change.turn, !row.delete(change.spelling));
+            } else {
               row.write(change.spelling);
-              return;
-            } else if (changesKeys && !TriggerTrial.CERTAIN.equals(change.answer)) {
-              if (row.wasWrittenBy(change.spelling)) {
-                placed.add(change.key);
-              } else if (isInDoubt(row, change)) {
-                throw new SQLException(doubtAbout(change.id));
-              } else if (!placed.contains(change.key)) {
-                unplaced.put(change.spelling.given(), change);
-              }
             }
-            idle.set(change.turn, !row.delete(change.spelling));
           }
 
           @Override
           public void end(String name, SpeltRow row, List<String> note) {
             usual = null;
-            placed.clear();
           }
         });
-    Optional<String> elsewhere = notes.findWriter(unplaced.keySet(), loader);
-    if (elsewhere.isPresent()) {
-      throw new SQLException(doubtAbout(requireNonNull(unplaced.get(elsewhere.get())).id));
-    }
-  }
-
-  static String doubtAbout(String deletion) {
-    return "its triggers change keys, and nothing shows which row the deletion %s names. Have them set the key only from the key's columns with immutable functions, or leave it as it is where the other columns are null"
-        .formatted(deletion);
-  }
-
-  /** A guess never takes a row that has another key, and that the deletion's key did not write. */
-  private static boolean isInDoubt(SpeltRow row, Change deletion) {
-    Spelling spelling = deletion.spelling;
-    return deletion.answer == null
-        ? !row.exists()
-        : row.exists() && !spelling.given().equals(spelling.stored());
   }
 
   /** Of the keys that share a row, the first in the epochs stands for all. */
@@ -238,13 +242,8 @@ final class Spellings {
 
   /** Notes who has written each row, now that all are loaded but those with these ids. */
   void finish(Set<String> refused) throws SQLException, IOException {
-    if (loader.metUnforeseenKey) {
-      notes.noteUnforeseenKeys();
-    }
-    if (missing.isPresent() && notes.showUnforeseenKeys()) {
-      throw new SQLException(
-          "%s, so nothing shows which row the deletion %s names. Have the triggers of the table itself, and of no partition, make each key from the row's values alone"
-              .formatted(SpellingNotes.UNFORESEEN, missing.get()));
+    if (loader.followsTriggers) {
+      noteWhatTriggersHide();
     }
     Map<String, List<String>> changed = new HashMap<>();
     List<String> respelt = new ArrayList<>();
@@ -284,6 +283,28 @@ final class Spellings {
     Sql.run(connection, "DROP TABLE %s, %s".formatted(ODD, StoredKeys.TABLE));
   }
 
+  private void noteWhatTriggersHide() throws SQLException {
+    if (loader.metUnforeseenKey) {
+      notes.noteUnforeseenKeys();
+    }
+    if (missing.isPresent() && notes.showUnforeseenKeys()) {
+      throw new SQLException(
+          "%s, and not always in one way, so nothing shows which row the deletion %s names. Have it make each key from the row's values alone, or leave keys as they are"
+              .formatted(TriggeredKeys.blame(own), missing.get()));
+    }
+    // A row's note goes with it.
+    if (!Sql.texts(
+            connection,
+            """
+            SELECT 1 FROM %s GROUP BY name
+            HAVING bool_or(deletes) AND bool_or(note IS NOT NULL OR %s <> name) LIMIT 1\
+            """
+                .formatted(ODD, loader.forms.nameOf("given")))
+        .isEmpty()) {
+      notes.noteForgottenKeys();
+    }
+  }
+
   private void save(Map<String, List<String>> changed, List<String> respelt)
       throws SQLException, IOException {
     notes.replace(changed);
@@ -308,8 +329,7 @@ final class Spellings {
                   rows.getString("id"),
                   rows.getString("key"),
                   rows.getBoolean("deletes"),
-                  new Spelling(rows.getString("given"), rows.getString("stored")),
-                  rows.getString("answer")));
+                  new Spelling(rows.getString("given"), rows.getString("stored"))));
         }
         follower.end(name, row, note);
       }

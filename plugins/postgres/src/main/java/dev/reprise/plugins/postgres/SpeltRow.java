@@ -62,17 +62,8 @@ final class SpeltRow {
     return true;
   }
 
-  boolean exists() {
-    return last != null;
-  }
-
   boolean hasOverwritten(Spelling by) {
     return overwritten.contains(by.given);
-  }
-
-  /** Whether there is a row, which that spelling has written. */
-  boolean wasWrittenBy(Spelling by) {
-    return last != null && (last.given.equals(by.given) || hasOverwritten(by));
   }
 
   /** How the table should spell the key, or null if it is sure to. */

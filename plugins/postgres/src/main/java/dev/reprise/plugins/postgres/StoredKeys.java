@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code reprise_record} and {@code reprise_deleted}, the row's id and whether it deletes
  *   <li>{@code reprise_key}, the {@linkplain #digest digest} of the pipeline's key
  *   <li>{@code reprise_given_0} and so on, the texts that were sent for that key
- *   <li>under a trigger, {@code reprise_name}, as {@link KeyForms#nameIn} gives it, and {@code
- *       reprise_answer}, as {@link TriggerTrial} does
+ *   <li>for {@link TriggeredKeys}, {@code reprise_known}, whether the key is as the triggers leave
+ *       it, and {@code reprise_name}, as {@link KeyForms#nameIn} gives it
  * </ul>
  */
 final class StoredKeys {
@@ -35,7 +34,7 @@ final class StoredKeys {
   private final Connection connection;
   private final KeyForms forms;
   private final ColumnFit fit;
-  private final @Nullable TriggerTrial trial;
+  private final boolean wholeRows;
   private final List<TableRow> batch = new ArrayList<>();
   private int asked;
 
@@ -47,14 +46,14 @@ final class StoredKeys {
         connection,
         """
         CREATE TEMP TABLE %s ON COMMIT DROP AS SELECT %s, reprise_turn, reprise_deleted, ''::text AS reprise_record,
-          NULL::uuid AS reprise_key, %s, NULL::uuid AS reprise_name, NULL::text AS reprise_answer FROM %s WITH NO DATA\
+          NULL::uuid AS reprise_key, %s, NULL::uuid AS reprise_name, false AS reprise_known FROM %s WITH NO DATA\
         """
             .formatted(
                 TABLE,
                 Sql.each(fit.columns(), "%s", ", "),
                 eachGiven("''::text AS "),
                 RowLoader.STAGING));
-    trial = forms.triggered ? new TriggerTrial(connection, loader.table, fit) : null;
+    wholeRows = loader.followsTriggers;
   }
 
   private String eachGiven(String prefix) {
@@ -74,7 +73,7 @@ final class StoredKeys {
   }
 
   void add(TableRow row) throws IOException {
-    batch.add(forms.triggered ? row : keyAlone(row));
+    batch.add(wholeRows ? row : keyAlone(row));
     if (batch.size() == ROWS_AT_ONCE) {
       try {
         flush();
@@ -96,7 +95,7 @@ final class StoredKeys {
 
   private void flush() throws SQLException, IOException {
     String target =
-        "%s (%s, reprise_turn, reprise_deleted, reprise_record, reprise_key, reprise_answer, %s)"
+        "%s (%s, reprise_turn, reprise_deleted, reprise_record, reprise_key, reprise_known, %s)"
             .formatted(TABLE, Sql.each(fit.columns(), "%s", ", "), eachGiven(""));
     RowErrors.passOver(
         connection,
@@ -114,13 +113,10 @@ final class StoredKeys {
                 copy.add(RowSieve.deletes(row) ? "t" : "f");
                 copy.add(row.id());
                 copy.add(digest(row.key()));
-                copy.add(row.change() == TableRow.Change.INSERT ? TriggerTrial.NEEDLESS : null);
+                copy.add(row.change() == TableRow.Change.INSERT ? "t" : "f");
                 forms.given(row).forEach(copy::add);
               });
         });
-    if (trial != null) {
-      trial.run(asked, count());
-    }
     asked = count();
     batch.clear();
   }
@@ -128,47 +124,6 @@ final class StoredKeys {
   /** Completes the answer. */
   void finish() throws SQLException, IOException {
     flush();
-    if (trial != null) {
-      trial.finish();
-      Sql.run(
-          connection,
-          """
-          UPDATE %s k SET reprise_name = %s;
-          CREATE INDEX ON %1$s (reprise_name)\
-          """
-              .formatted(TABLE, forms.nameIn("k")));
-    }
-  }
-
-  /** Whether every key would be stored just as it was given. */
-  boolean areAsGiven() throws SQLException {
-    return Sql.texts(
-            connection,
-            "SELECT 1 FROM %s k WHERE %s <> %s LIMIT 1"
-                .formatted(TABLE, forms.spellingIn("k"), forms.spelling(i -> "reprise_given_" + i)))
-        .isEmpty();
-  }
-
-  /** The id of a deletion whose key was guessed to be that of a row which it did not write. */
-  Optional<String> findGuessAtAnothersRow(RowLoader loader, SpellingNotes notes)
-      throws SQLException {
-    String given = forms.spelling(i -> "reprise_given_" + i);
-    return Sql.texts(
-            connection,
-            """
-            SELECT reprise_record FROM %s k WHERE reprise_answer = ? AND %s <> %s
-              AND EXISTS (SELECT FROM %s reprise_target WHERE %s) AND array_position(%s, %2$s) IS NULL LIMIT 1\
-            """
-                .formatted(
-                    TABLE,
-                    given,
-                    forms.spellingIn("k"),
-                    loader.table.quoted(),
-                    loader.hasKeyOf("k"),
-                    notes.of("reprise_name")),
-            TriggerTrial.GUESSED)
-        .stream()
-        .findFirst();
   }
 
   /** For each row, the name of the row that it names, or null if it was left out. */

@@ -881,8 +881,11 @@ class PostgresSinkTest {
         format,
         Login.class,
         List.of(new Login("bob", 2, true), new Login("cy", 3, false), new Login("di", 4, true)));
-    publish(sink("t"), format, Login.class, List.of(new Login("Ann", 1, true)));
-    assertThat(server.sql("SELECT name FROM t")).containsExactly("cy");
+    assertThatIOException()
+        .isThrownBy(
+            () -> publish(sink("t"), format, Login.class, List.of(new Login("Ann", 1, true))))
+        .withMessageContaining("the trigger tidy");
+    assertThat(server.sql("SELECT name FROM t ORDER BY 1")).containsExactly("ann", "cy");
   }
 
   @Test
@@ -899,11 +902,8 @@ class PostgresSinkTest {
         format,
         Login.class,
         List.of(new Login("ann", 1, false), new Login("bob", 2, false)));
-    assertThatIOException()
-        .isThrownBy(
-            () -> publish(sink("t"), format, Login.class, List.of(new Login("bob", 2, true))))
-        .withMessageContaining("nothing shows which row");
-    assertThat(server.sql("SELECT desk FROM t ORDER BY 1")).containsExactly("1", "2");
+    publish(sink("t"), format, Login.class, List.of(new Login("bob", 2, true)));
+    assertThat(server.sql("SELECT desk FROM t")).containsExactly("1");
   }
 
   @Test
@@ -1082,17 +1082,17 @@ class PostgresSinkTest {
   void aDeletionThatAPolicyFiltersIsRefused() throws IOException {
     server.sql(
         """
-        CREATE USER keeper; GRANT ALL ON SCHEMA public TO keeper;
+        CREATE USER keeper PASSWORD 'p'; GRANT ALL ON SCHEMA public TO keeper;
         CREATE TABLE t (id int PRIMARY KEY, link int); GRANT ALL ON t TO keeper;
         ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY most ON t USING (true);
         CREATE POLICY few ON t AS RESTRICTIVE FOR DELETE USING (id > 1);
         INSERT INTO t VALUES (1), (2), (3)
         """);
-    change(sink("t", "user", "keeper"), Node.gone(2), Node.gone(9));
+    change(sink("t", "user", "keeper", "password", "p"), Node.gone(2), Node.gone(9));
     assertThatIOException()
-        .isThrownBy(() -> change(sink("t", "user", "keeper"), Node.gone(1), Node.gone(3)))
+        .isThrownBy(() -> change(sink("t", "user", "keeper", "password", "p"), Node.gone(1), Node.gone(3)))
         .withMessageContaining("policy");
-    change(sink("t", "user", "keeper", "refused", "set-aside"), Node.gone(1), Node.gone(3));
+    change(sink("t", "user", "keeper", "password", "p", "refused", "set-aside"), Node.gone(1), Node.gone(3));
     assertThat(server.sql("SELECT id FROM t")).containsExactly("1");
     assertThat(server.sql("SELECT change FROM reprise_refused")).containsExactly("DELETE");
   }

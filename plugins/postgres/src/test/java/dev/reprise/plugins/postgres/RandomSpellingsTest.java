@@ -49,7 +49,14 @@ class RandomSpellingsTest {
   /** A table, and the spellings of each of its rows' keys. */
   @SuppressWarnings("ImmutableEnumChecker")
   enum Kind {
-    CITEXT("citext", "", TypeName.STRING, i -> List.of("ann" + i, "Ann" + i, "ANN" + i)),
+    CITEXT("citext", "", TypeName.STRING, RandomSpellingsTest::cases),
+    OLD_CITEXT("citext", "", TypeName.STRING, RandomSpellingsTest::cases),
+    CITEXT_OFF_THE_PATH("aside.citext", "", TypeName.STRING, RandomSpellingsTest::cases),
+    DOMAIN_OF_A_DOMAIN("outer_name", "", TypeName.STRING, RandomSpellingsTest::cases),
+    CASELESS_COLUMN("text COLLATE caseless", "", TypeName.STRING, RandomSpellingsTest::cases),
+    CASELESS_INDEX("text", "", TypeName.STRING, RandomSpellingsTest::cases),
+    CITEXT_UNDER_A_TRIGGER(
+        "citext", "NEW.v = NEW.v", TypeName.STRING, RandomSpellingsTest::cases),
     VARCHAR("varchar(3)", "", TypeName.STRING, i -> padded("%03d".formatted(i))),
     CHAR("char(5)", "", TypeName.STRING, i -> padded("c" + i)),
     NUMERIC("numeric", "", TypeName.DECIMAL, i -> decimals(i, "", ".0", ".00")),
@@ -81,6 +88,14 @@ class RandomSpellingsTest {
                   new RowSchema.Field("v", RowSchema.Type.of(TypeName.INT), false)),
               List.of("k"));
     }
+
+    boolean changesKeys() {
+      return trigger.contains("NEW.k");
+    }
+  }
+
+  private static List<String> cases(int number) {
+    return List.of("ann" + number, "Ann" + number, "ANN" + number);
   }
 
   private static List<String> padded(String key) {
@@ -151,7 +166,6 @@ class RandomSpellingsTest {
   @BeforeAll
   static void start() throws IOException {
     server = PostgresServer.start();
-    server.sql("CREATE EXTENSION citext SCHEMA pg_catalog");
   }
 
   @AfterAll
@@ -173,9 +187,22 @@ class RandomSpellingsTest {
     server.sql(
         """
         DROP SCHEMA public CASCADE; CREATE SCHEMA public;
+        DROP SCHEMA IF EXISTS aside CASCADE; CREATE SCHEMA aside; CREATE EXTENSION citext %s;
+        CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        %s;
         CREATE TABLE t (k %s PRIMARY KEY, v int NOT NULL CHECK (v >= 0));
         """
-                .formatted(kind.type)
+                .formatted(
+                    switch (kind) {
+                      case OLD_CITEXT -> "VERSION '1.5'";
+                      case CITEXT_OFF_THE_PATH -> "SCHEMA aside";
+                      default -> "";
+                    },
+                    kind == Kind.DOMAIN_OF_A_DOMAIN
+                        ? "CREATE DOMAIN inner_name AS citext; CREATE DOMAIN outer_name AS inner_name"
+                        : "",
+                    kind.type)
+            + (kind == Kind.CASELESS_INDEX ? "CREATE UNIQUE INDEX ON t (k COLLATE caseless);" : "")
             + (kind.trigger.isEmpty()
                 ? ""
                 : """
@@ -222,11 +249,11 @@ class RandomSpellingsTest {
             && held.writers.contains(spelling)
             && !held.writer.equals(spelling)) {
           changes.add(change(key, null, "r" + changes.size()));
-        } else if (held == null || held.writer.equals(spelling) || kind != Kind.STRICT_TRIGGER) {
+        } else if (held == null || held.writer.equals(spelling) || !kind.changesKeys()) {
           model.remove(row);
           changes.add(change(key, null, "r" + changes.size()));
         } else {
-          continue; // Nothing can tell which row such a key names, so the output would stop.
+          continue; // Nothing can tell which row such a key names, so it would be refused.
         }
         states.add(model.values().stream().map(Held::value).sorted().toList());
       }
@@ -279,6 +306,14 @@ class RandomSpellingsTest {
   void keysAreStoredAlikeJustIfTheyAreOneRow(Kind kind) throws IOException {
     create(kind);
     try (Sink sink = sink()) {
+      // Only writing a key shows what a trigger makes of it.
+      for (int row = 0; kind.changesKeys() && row < 3; row++) {
+        publish(
+            sink,
+            "p-1",
+            kind,
+            kind.spellings.apply(row).stream().map(it -> change(it, 1, "")).toList());
+      }
       List<Set<@Nullable String>> names = new ArrayList<>();
       for (int row : IntStream.range(0, 3).toArray()) {
         Set<@Nullable String> own = new HashSet<>();
@@ -289,6 +324,6 @@ class RandomSpellingsTest {
       }
       assertThat(names).doesNotHaveDuplicates().allMatch(it -> it.size() == 1);
     }
-    assertThat(server.sql("TABLE t")).isEmpty();
+    assertThat(server.sql("TABLE t")).hasSize(kind.changesKeys() ? 3 : 0);
   }
 }

@@ -1,10 +1,13 @@
 package dev.reprise.plugins.postgres;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.api.connect.Sink;
@@ -28,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Triggers that make a key of more than the key that they are given. */
+/** A deletion under a trigger removes the row that its key wrote, or is refused. */
 @EnabledIf(PostgresServer.INSTALLED)
 @Tag("slow")
 class TriggeredKeysTest {
@@ -128,6 +131,14 @@ class TriggeredKeysTest {
         .containsExactly("a|0|1");
   }
 
+  private void assertRefused(TableRow deletion) throws IOException {
+    List<String> before = server.sql("TABLE t ORDER BY k, d");
+    assertThatIOException()
+        .isThrownBy(() -> publish(deletion))
+        .withMessageContainingAll("the trigger f", "nothing shows which row");
+    assertThat(server.sql("TABLE t ORDER BY k, d")).isEqualTo(before);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -136,42 +147,77 @@ class TriggeredKeysTest {
           """
           u | NEW.k = lower(NEW.k)
           t | IF TG_TABLE_SCHEMA = 'public' THEN NEW.k = lower(NEW.k); END IF
-          t | NEW.k = lower(NEW.k); NEW.d = nextval('numbers')
+          t | SELECT lower(NEW.k) INTO NEW.k FROM pg_am LIMIT 1
+          t | NEW.k = lower(NEW.k); NEW.d = NEW.v / 100
           """)
-  void aKeyThatNoTrialForeseesIsWrittenButNeverMissed(String on, String trigger)
-      throws IOException {
+  void aKeyDeletesTheRowThatItWroteWhateverMadeThat(String on, String trigger) throws IOException {
     create(on, trigger);
-    assertThat(publish(row("Ann", 0, 1), row("Bob", 0, null), row("Bob", 0, 2))).hasSize(2);
-    assertThatIOException()
-        .isThrownBy(() -> publish(row("Ann", 0, null)))
-        .withMessageContaining("nothing shows which row");
+    publish(row("Ann", 0, 1), row("Bob", 0, null), row("Bob", 0, 2), row("Cy", 0, 3));
+    assertThat(publish(row("Ann", 0, null), row("Ann", 0, null), row("bob", 0, null)))
+        .containsExactly("cy|0|3");
+    assertRefused(row("CY", 0, null));
     try (Sink sink = sink()) {
-      var held = new TableRow(TableRow.Change.INSERT, "", "ann0", List.of("ann", 0, 1));
+      var held = new TableRow(TableRow.Change.INSERT, "", "cy0", List.of("cy", 0, 3));
       assertThatIllegalArgumentException()
           .isThrownBy(() -> sink.storedKeys(SCHEMA, List.of(held)))
           .withMessageContaining("nothing shows which keys");
     }
+    assertThat(publish(row("Di", 0, 4), row("Cy", 0, 5))).containsExactly("cy|0|5", "di|0|4");
+  }
+
+  @Test
+  void aKeyThatDiffersAtEachLoadIsWrittenButNeverMissed() throws IOException {
+    create("t", "NEW.k = lower(NEW.k); NEW.d = nextval('numbers')");
+    assertThat(publish(row("Ann", 0, 1), row("Bob", 0, null), row("Bob", 0, 2))).hasSize(2);
+    assertRefused(row("Ann", 0, null));
     assertThat(publish(row("Cy", 0, 3))).hasSize(3);
   }
 
   @Test
-  void aDeletionGoesOnOnceAPartitionsTriggerHasMovedToTheTable() throws IOException {
-    create("u", "NEW.k = lower(NEW.k)");
-    publish(row("Ann", 0, 1), row("bob", 0, 2));
-    assertThat(publish(row("bob", 0, null))).containsExactly("ann|0|1");
-    server.sql(
-        "DROP TRIGGER f ON u; CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION"
-            + " f()");
-    assertThat(publish(row("Ann", 0, null), row("Cy", 0, null))).isEmpty();
+  void aDeletionOfARowThatNoNoteExplainsIsRefused() throws IOException {
+    create("t", "NEW.d = coalesce(NEW.v / 100, 0)");
+    server.sql("INSERT INTO t VALUES ('a', 0, 100)");
+    publish(row("b", 0, 200));
+    assertRefused(row("a", 0, null));
   }
 
   @Test
-  void aRespeltDeletionWhoseKeyDependsOnOtherColumnsStopsTheOutput() throws IOException {
-    create("t", "NEW.k = lower(NEW.k); NEW.d = NEW.v / 100");
-    publish(row("a", 1, 100), row("B", 2, 200));
-    assertThatIOException()
-        .isThrownBy(() -> publish(row("B", 2, null)))
-        .withMessageContaining("nothing shows which row");
+  void aDeletionThatATriggerWouldHaveTidiedIsRefusedBeforeAnyKeyHasChanged() throws IOException {
+    create("t", "NEW.k = lower(btrim(NEW.k))");
+    server.sql("INSERT INTO t VALUES ('Ann', 0, 1), ('Bob', 0, 2)");
+    assertThat(publish(row("bob", 0, null), row("cy", 0, null))).containsExactly("ann|0|1");
+    assertRefused(row(" Ann", 0, null));
+    server.sql("DELETE FROM t");
+    assertThat(publish(row(" Ann", 0, null))).isEmpty();
+  }
+
+  @Test
+  void aTriggerThatLeavesKeysAloneRunsOnceForEachRowAndOnlyOnTheTable() throws IOException {
+    create("t", "PERFORM nextval('numbers')");
+    try (Sink sink = sink()) {
+      var _ = sink.storedKeys(SCHEMA, List.of(row("a", 0, 1), row("A", 0, 2)));
+    }
+    publish(row("a", 0, 1), row("b", 0, 2));
+    assertThat(publish(row("A", 0, null), row("b", 0, null))).containsExactly("a|0|1");
+    assertThat(server.sql("SELECT last_value FROM numbers")).containsExactly("2");
+  }
+
+  @Test
+  void epochsAreOrderedAgainIfOnlyTheirLoadShowsThatKeysShareARow() throws IOException {
+    create("t", "NEW.k = lower(NEW.k)");
+    List<TableRow> rows = List.of(row("Ann", 0, 1), row("ANN", 0, 2), row("Bob", 0, 3));
+    var output =
+        new Sink.Output(
+            "p-1", 1, Instant.EPOCH, List.of(new RandomSpellingsTest.Rows(SCHEMA, rows)));
+    try (Sink sink = sink()) {
+      assertThat(sink.storedKeys(SCHEMA, rows)).isNull();
+      assertThatThrownBy(() -> sink.publish(output)).isInstanceOf(BatchSink.KeysMerged.class);
+      assertThat(server.sql("TABLE t")).isEmpty();
+      var names = requireNonNull(sink.storedKeys(SCHEMA, rows));
+      assertThat(names.get(0)).isEqualTo(names.get(1)).isNotEqualTo(names.get(2));
+      sink.publish(output);
+    }
+    assertThat(server.sql("TABLE t ORDER BY k")).containsExactly("ann|0|2", "bob|0|3");
   }
 
   @ParameterizedTest
@@ -182,23 +228,9 @@ class TriggeredKeysTest {
         "NEW.v = coalesce(NEW.v, 0); NEW.d = NEW.v / 100",
         "IF NEW.v >= 100 THEN RETURN NEW; END IF; NEW.d = 0"
       })
-  void rowsThatAllAgreeWithNullsDoNotShowWhichRowADeletionNames(String trigger) throws IOException {
+  void aKeyThatWroteNoRowTakesNoOtherKeysRow(String trigger) throws IOException {
     create("t", trigger);
     publish(row("a", 0, 1), row("b", 0, 2));
-    assertThatIOException()
-        .isThrownBy(() -> publish(row("a", 2, null)))
-        .withMessageContaining("nothing shows which row");
-    try (Sink sink = sink()) {
-      assertThatIllegalArgumentException()
-          .isThrownBy(() -> sink.storedKeys(SCHEMA, List.of(row("a", 2, null))))
-          .withMessageContaining("nothing shows which row");
-    }
-    assertThat(server.sql("TABLE t ORDER BY k")).containsExactly("a|0|1", "b|0|2");
-    server.sql(
-        """
-        CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN NEW.d = coalesce(NEW.v / 100, NEW.d); RETURN NEW; END'
-        """);
     assertThat(publish(row("a", 2, null))).containsExactly("a|0|1", "b|0|2");
   }
 
@@ -212,16 +244,12 @@ class TriggeredKeysTest {
   }
 
   @Test
-  void aDeletionWhoseKeyWroteAnotherRowStopsTheOutput() throws IOException {
+  void aDeletionWhoseKeyWroteTwoRowsIsRefused() throws IOException {
     create("t", "NEW.d = coalesce(NEW.v / 100, 0)");
     publish(row("a", 0, 100), row("b", 0, 100), row("b", 5, 1));
-    for (String k : List.of("a", "b")) {
-      assertThatIOException()
-          .isThrownBy(() -> publish(row(k, 0, null)))
-          .withMessageContaining("nothing shows which row");
-    }
-    server.sql("DELETE FROM t WHERE k = 'a'");
-    assertThat(publish(row("a", 0, null))).containsExactly("b|0|1", "b|1|100");
+    publish(row("a", 0, 200));
+    assertRefused(row("a", 0, null));
+    assertThat(publish(row("b", 0, null))).containsExactly("a|1|100", "a|2|200", "b|0|1");
   }
 
   @Test
@@ -230,42 +258,6 @@ class TriggeredKeysTest {
     server.sql("CREATE TABLE today AS SELECT 1 AS d");
     publish(row("a", 0, 1));
     server.sql("UPDATE today SET d = 2; INSERT INTO t VALUES ('a', 2, 2)");
-    assertThatIOException()
-        .isThrownBy(() -> publish(row("a", 0, null)))
-        .withMessageContaining("nothing shows which row");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "NEW.k := lower(btrim(NEW.k, ' ;')); NEW.updated_at := now()",
-        "NEW.v = abs(NEW.v); /* NEW.v */ NEW.\"k\" = lower(trim(BOTH FROM new.k))::text",
-        "IF NEW.v IS NULL THEN NEW.v = 0; END IF; IF TG_OP = 'INSERT' THEN NEW.k = lower(NEW.k);"
-            + " END IF"
-      })
-  void anySpellingDeletesARowWhoseKeyIsMadeOfTheKeyAlone(String trigger) throws IOException {
-    create("t", trigger);
-    server.sql(
-        """
-        ALTER TABLE t ADD updated_at timestamptz, ADD note text, ADD words tsvector;
-        CREATE FUNCTION g() RETURNS trigger LANGUAGE plpgsql
-          AS 'DECLARE n int = NEW.v; BEGIN SELECT n + 1 INTO NEW.note; RETURN NEW; END';
-        CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION g();
-        CREATE TRIGGER h BEFORE INSERT ON t FOR EACH ROW
-          EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.simple', k);
-        INSERT INTO t VALUES ('ann', 0, 1)
-        """);
-    assertThat(publish(row("Bob", 0, 2))).hasSize(2);
-    assertThat(publish(row("Ann", 0, null), row("BOB", 0, null), row("Cy", 0, null))).isEmpty();
-  }
-
-  @Test
-  void aKeyDeletesItsOwnRowUnderATriggerWhoseCodeProvesNothing() throws IOException {
-    create("t", "SELECT lower(NEW.k) INTO NEW.k FROM pg_am LIMIT 1");
-    publish(row("Ann", 0, 1), row("Bob", 0, 2), row("Cy", 0, 3));
-    assertThat(
-            publish(
-                row("Ann", 0, null), row("Ann", 0, null), row("bob", 0, null), row("Di", 0, null)))
-        .containsExactly("cy|0|3");
+    assertThat(publish(row("a", 0, null))).containsExactly("a|2|2");
   }
 }
