@@ -108,7 +108,10 @@ class SharedKeysModelTest {
     MERGED,
 
     /** They are merged, but a deletion removes only a row of its own spelling. */
-    SPARED
+    SPARED,
+
+    /** They are merged, and a deletion spares a row if another spelling wrote over its own. */
+    NOTED
   }
 
   private Spellings spellings = Spellings.APART;
@@ -117,6 +120,7 @@ class SharedKeysModelTest {
   private final class Place {
     final Map<String, Row> values = new TreeMap<>();
     final Set<String> ids = new HashSet<>();
+    final Map<String, Set<String>> writers = new HashMap<>();
 
     void take(TableRow row) {
       String key = (String) row.values().getFirst();
@@ -141,6 +145,13 @@ class SharedKeysModelTest {
       String name = spellings == Spellings.APART ? key : key.toLowerCase(Locale.ROOT);
       if (value != null) {
         values.put(name, new Row(key, value, false));
+        writers.computeIfAbsent(name, _ -> new HashSet<>()).add(key);
+      } else if (spellings == Spellings.NOTED) {
+        if (values.containsKey(name)
+            && (values.get(name).key.equals(key) || !writers.get(name).contains(key))) {
+          values.remove(name);
+          writers.remove(name);
+        }
       } else {
         values.computeIfPresent(
             name, (_, row) -> spellings == Spellings.SPARED && !row.key.equals(key) ? row : null);
@@ -160,7 +171,7 @@ class SharedKeysModelTest {
     public void publish(Output output) throws IOException {
       assertThat(output.parts()).extracting(Part::name).doesNotHaveDuplicates();
       for (Part part : output.parts()) {
-        if (spellings == Spellings.SPARED) {
+        if (spellings == Spellings.SPARED || spellings == Spellings.NOTED) {
           part.readRows(table::take);
         } else if (part.schema() != null) {
           part.readLastRows(table::take);
@@ -231,6 +242,34 @@ class SharedKeysModelTest {
     }
     assertThat(topic.ids).hasSameSizeAs(writes).isEqualTo(rewound.ids);
     assertThat(table.ids).allMatch(topic.ids::contains);
+  }
+
+  /** Each row has a value and a deletion in each of three spellings, from any tasks in any order. */
+  @Test
+  void aRowsSpellingsComeInTheOrderInWhichTheyWereRead(@TempDir Path in) throws Exception {
+    spellings = Spellings.NOTED;
+    var random = new Random(1);
+    var right = new Place();
+    List<String> lines = new ArrayList<>();
+    for (int row = 0; row < 300; row++) {
+      List<Write> writes = new ArrayList<>();
+      for (int i = 0; i < 6; i++) {
+        String key = List.of("ab", "Ab", "AB").get(i / 2) + row;
+        writes.add(new Write(random.nextInt(50), key, 6 * row + i, i % 2 == 0));
+      }
+      Collections.shuffle(writes, random);
+      writes.forEach(it -> right.put("" + it.value, it.key, it.deletes ? null : it.value));
+      lines.add(Json.MAPPER.writeValueAsString(new Writes(writes)));
+    }
+    Files.write(in.resolve("p"), lines);
+    try (var run = new LocalPipeline(pipeline(true, false, false), in.toString())) {
+      run.output = URL;
+      run.start(4);
+      run.until("all is read", run::isDrained);
+      run.commit();
+      publish(run);
+    }
+    assertThat(table.values).isEqualTo(right.values);
   }
 
   @Test

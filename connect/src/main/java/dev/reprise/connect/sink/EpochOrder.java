@@ -1,5 +1,8 @@
 package dev.reprise.connect.sink;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+
 import dev.reprise.api.connect.Sink;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Store;
@@ -12,7 +15,9 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +26,9 @@ import org.jspecify.annotations.Nullable;
  * an extra one at the end. The result is the same whenever it is worked out.
  */
 public final class EpochOrder {
-  // The rounds in which lines come.
+  // The first rounds in which lines come.
   private static final int IN_PLACE = 0;
   private static final int WINNERS = 1;
-  private static final int DELETIONS = 2;
 
   /** A task's row for one of several spellings. */
   private record Spelt(
@@ -32,16 +36,17 @@ public final class EpochOrder {
     static final Comparator<Spelt> AS_READ =
         Comparator.comparingLong(Spelt::position).thenComparingInt(Spelt::writer);
 
-    boolean follows(Spelt other) {
-      return writer == other.writer ? turn > other.turn : AS_READ.compare(this, other) > 0;
-    }
+    static final Comparator<Spelt> AS_STAGED =
+        Comparator.comparingInt(Spelt::writer).thenComparingInt(Spelt::turn);
   }
 
   private final List<OutgoingPart> parts;
   private final StagedPositions positions;
 
   /** For each part, and for each round, the lines that move there. */
-  private final IdentityHashMap<OutgoingPart, List<BitSet>> moved = new IdentityHashMap<>();
+  private final IdentityHashMap<OutgoingPart, Map<Integer, BitSet>> moved = new IdentityHashMap<>();
+
+  private int rounds;
 
   private EpochOrder(List<OutgoingPart> parts, StagedPositions positions) {
     this.parts = parts;
@@ -95,9 +100,8 @@ public final class EpochOrder {
   }
 
   /**
-   * Only the table knows whether one spelling's deletion removes another's row. So the winner is
-   * chosen among the values, and all the deletions that were read after it follow it. Returns
-   * whether any such row had several writers.
+   * Only the table knows whether one spelling's deletion removes another's row, and that depends on
+   * the order of them all. Returns whether any such row had several writers.
    */
   private boolean moveSpellings(Map<Long, Long> spelt) throws IOException {
     Map<Long, List<Spelt>> byRow = new HashMap<>();
@@ -110,40 +114,64 @@ public final class EpochOrder {
       }
     });
     byRow.values().removeIf(all -> all.getFirst().writer == all.getLast().writer);
-    byRow.values().forEach(this::moveLastValue);
+    byRow.values().forEach(this::moveIntoOrder);
     return !byRow.isEmpty();
   }
 
-  private void moveLastValue(List<Spelt> all) {
-    Map<Integer, Spelt> lastOfTasks = new HashMap<>();
-    all.stream()
-        .filter(it -> !it.deletes)
-        .forEach(it -> lastOfTasks.merge(it.writer, it, (a, b) -> a.follows(b) ? a : b));
-    lastOfTasks.values().stream()
-        .max(Spelt.AS_READ)
-        .ifPresent(winner -> {
-          lines(winner.part, WINNERS).set(winner.line);
-          all.stream()
-              .filter(it -> it.deletes && it.follows(winner))
-              .forEach(it -> lines(it.part, DELETIONS).set(it.line));
-        });
+  /**
+   * A line that would come too early begins another round. The last value never stays in place,
+   * where a line that has no position may follow it.
+   */
+  private void moveIntoOrder(List<Spelt> all) {
+    List<Spelt> read = asRead(all);
+    Spelt winner = read.reversed().stream().filter(it -> !it.deletes).findFirst().orElse(null);
+    int round = IN_PLACE;
+    for (int i = 0; winner != null && i < read.size(); i++) {
+      Spelt next = read.get(i);
+      if ((i > 0 && Spelt.AS_STAGED.compare(next, read.get(i - 1)) < 0)
+          || (round == IN_PLACE && next.equals(winner))) {
+        round++;
+      }
+      lines(next.part, round).set(next.line);
+    }
+  }
+
+  /** Each task's own order holds, so from the end, the tasks' last lines compete. */
+  private static List<Spelt> asRead(List<Spelt> all) {
+    Map<Integer, List<Spelt>> ofTasks =
+        all.stream()
+            .sorted(Spelt.AS_STAGED)
+            .collect(groupingBy(Spelt::writer, toCollection(ArrayList::new)));
+    var tasks =
+        new PriorityQueue<List<Spelt>>(Comparator.comparing(List::getLast, Spelt.AS_READ.reversed()));
+    tasks.addAll(ofTasks.values());
+    List<Spelt> backwards = new ArrayList<>();
+    for (List<Spelt> task; (task = tasks.poll()) != null; ) {
+      backwards.add(task.removeLast());
+      if (!task.isEmpty()) {
+        tasks.add(task);
+      }
+    }
+    return backwards.reversed();
   }
 
   private BitSet lines(OutgoingPart part, int round) {
+    rounds = Math.max(rounds, round + 1);
     return moved
-        .computeIfAbsent(part, _ -> List.of(new BitSet(), new BitSet(), new BitSet()))
-        .get(round);
+        .computeIfAbsent(part, _ -> new HashMap<>())
+        .computeIfAbsent(round, _ -> new BitSet());
   }
 
   private List<OutgoingPart> inRounds() {
     for (OutgoingPart part : parts) {
       BitSet staying = lines(part, IN_PLACE);
       staying.set(0, Math.toIntExact(part.records()));
-      staying.andNot(lines(part, WINNERS));
-      staying.andNot(lines(part, DELETIONS));
+      for (int round = WINNERS; round < rounds; round++) {
+        staying.andNot(lines(part, round));
+      }
     }
     List<OutgoingPart> settled = new ArrayList<>();
-    for (int round : List.of(IN_PLACE, WINNERS, DELETIONS)) {
+    for (int round : IntStream.range(0, rounds).toArray()) {
       for (List<OutgoingPart> group : OutgoingPart.inGroups(parts)) {
         if (group.stream().anyMatch(it -> !lines(it, round).isEmpty())) {
           group.forEach(it -> settled.add(it.only(ChosenLines.of(round, lines(it, round)))));

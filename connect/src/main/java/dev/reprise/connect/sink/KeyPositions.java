@@ -11,7 +11,8 @@ import java.util.function.IntSupplier;
 
 /**
  * What is staged beside a part for the {@link KeyContest}, which then need not read the part: each
- * key's last value there, and its last deletion.
+ * key's last value there, and its last deletion. The first deletion after that value is there too,
+ * since another spelling's row may come between the two.
  *
  * <pre>
  * positions = for each such line: key's hash: 8 bytes | 2 * line + 1 if it deletes: varint
@@ -64,24 +65,35 @@ public final class KeyPositions {
 
   private static BitSet lastOfEach(Bytes entries, int count) {
     long[] kinds = new long[count];
+    var deletions = new BitSet();
     var each = new Cursor(entries);
     for (int index = 0; each.next(); index++) {
       kinds[index] = each.deletes ? ~each.key : each.key;
+      deletions.set(index, each.deletes);
     }
     var kept = new BitSet(count);
-    // An open table, in which a slot has an entry's index plus one.
+    // An open table, in which a slot has the index of its kind's earliest entry so far, plus one.
     int[] slots = new int[Integer.highestOneBit(count) * 4];
     for (int index = count - 1; index >= 0; index--) {
-      int slot = (int) kinds[index] & (slots.length - 1);
-      while (slots[slot] != 0 && kinds[slots[slot] - 1] != kinds[index]) {
-        slot = (slot + 1) & (slots.length - 1);
-      }
+      int slot = slotOf(kinds[index], slots, kinds);
       if (slots[slot] == 0) {
-        slots[slot] = index + 1;
         kept.set(index);
+        int deletion = deletions.get(index) ? 0 : slots[slotOf(~kinds[index], slots, kinds)];
+        if (deletion != 0) {
+          kept.set(deletion - 1);
+        }
       }
+      slots[slot] = index + 1;
     }
     return kept;
+  }
+
+  private static int slotOf(long kind, int[] slots, long[] kinds) {
+    int slot = (int) kind & (slots.length - 1);
+    while (slots[slot] != 0 && kinds[slots[slot] - 1] != kind) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
   }
 
   private static final class Writer {

@@ -87,7 +87,7 @@ final class SpeltKeys {
     long[] sorted = all.build().toArray();
     Arrays.sort(sorted);
     var chosen = new BitSet();
-    // A deletion lacks the other columns, which a trigger may need.
+    // A deletion lacks the other columns, which a table may need.
     for (boolean deletions : List.of(false, true)) {
       epoch.forEach((_, part, entry) -> {
         if (entry.deletes == deletions && wanted.test(entry.key)) {
