@@ -1,5 +1,6 @@
 package dev.reprise.api;
 
+import dev.reprise.api.connect.ColumnLimit;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -75,7 +76,11 @@ public final class Debezium {
 
     @Override
     public byte[] toStored(BigDecimal number) {
-      return number.setScale(scale(), RoundingMode.UNNECESSARY).unscaledValue().toByteArray();
+      BigDecimal scaled = ColumnLimit.rescaled(number, scale(), RoundingMode.UNNECESSARY);
+      if (scaled.scale() != scale()) {
+        throw new ArithmeticException("no column can hold " + number);
+      }
+      return scaled.unscaledValue().toByteArray();
     }
 
     @Override

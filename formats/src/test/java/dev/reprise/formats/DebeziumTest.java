@@ -2,6 +2,7 @@ package dev.reprise.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Debezium;
 import dev.reprise.api.Format;
@@ -12,8 +13,10 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class DebeziumTest {
   public static final class Cents extends Debezium.Decimal {
@@ -55,5 +58,14 @@ class DebeziumTest {
     var written = new ByteWriter();
     Formats.writer(Format.json(), Order.class).write(order, written);
     assertThat(written.toArray()).asString(UTF_8).isEqualTo(line + "\n");
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDecimalWithAHugeExponentIsRefusedAtOnce() {
+    for (String number : List.of("1e300000000", "1e-300000000")) {
+      assertThatThrownBy(() -> new Cents().toStored(new BigDecimal(number)))
+          .isInstanceOf(ArithmeticException.class);
+    }
   }
 }

@@ -244,7 +244,9 @@ class SharedKeysModelTest {
     assertThat(table.ids).allMatch(topic.ids::contains);
   }
 
-  /** Each row has a value and a deletion in each of three spellings, from any tasks in any order. */
+  /**
+   * Each row has a value and a deletion in each of three spellings, from any tasks in any order.
+   */
   @Test
   void aRowsSpellingsComeInTheOrderInWhichTheyWereRead(@TempDir Path in) throws Exception {
     spellings = Spellings.NOTED;

@@ -16,8 +16,8 @@ public interface BatchSink extends Sink {
   record PublishedEpoch(long epoch, Instant committed) {}
 
   /**
-   * Says that {@link #publishAll} has added nothing, because only writing showed that some keys name
-   * one row. {@link #storedKeys} now says so, and Reprise puts the epochs in order again.
+   * Says that {@link #publishAll} has added nothing, because only writing showed that some keys
+   * name one row. {@link #storedKeys} now says so, and Reprise puts the epochs in order again.
    */
   final class KeysMerged extends IOException {
     private static final long serialVersionUID = 1;

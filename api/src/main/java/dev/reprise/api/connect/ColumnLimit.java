@@ -1,6 +1,7 @@
 package dev.reprise.api.connect;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.function.BiConsumer;
  */
 public record ColumnLimit(
     List<String> path, Measure measure, BigDecimal above, BigDecimal below, String type) {
+  /** Far more than any column with a declared scale has. */
+  private static final int MOST_WHOLE_DIGITS = 10_000;
+
   /** What is asked of a value. All but the first let a null pass. */
   public enum Measure {
     NOT_NULL,
@@ -96,6 +100,19 @@ public record ColumnLimit(
   public static ColumnLimit characters(List<String> path, int most, String type) {
     return new ColumnLimit(
         path, Measure.CHARACTERS, BigDecimal.ONE.negate(), BigDecimal.valueOf(most + 1L), type);
+  }
+
+  /**
+   * A number at a column's scale. {@link BigDecimal#setScale} can take hours for a short number
+   * with a huge exponent. So one that no column could hold comes back as it is, with its own scale.
+   */
+  public static BigDecimal rescaled(BigDecimal number, int scale, RoundingMode mode) {
+    long wholeDigits = (long) number.precision() - number.scale();
+    if (number.signum() == 0 || wholeDigits < -scale) {
+      // All numbers of one sign that are under a tenth of the last place round alike.
+      return BigDecimal.valueOf(number.signum(), scale + 2).setScale(scale, mode);
+    }
+    return wholeDigits > MOST_WHOLE_DIGITS ? number : number.setScale(scale, mode);
   }
 
   /** What {@link Measure#SECONDS} measures. */

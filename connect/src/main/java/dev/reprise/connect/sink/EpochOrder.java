@@ -143,7 +143,8 @@ public final class EpochOrder {
             .sorted(Spelt.AS_STAGED)
             .collect(groupingBy(Spelt::writer, toCollection(ArrayList::new)));
     var tasks =
-        new PriorityQueue<List<Spelt>>(Comparator.comparing(List::getLast, Spelt.AS_READ.reversed()));
+        new PriorityQueue<List<Spelt>>(
+            Comparator.comparing(List::getLast, Spelt.AS_READ.reversed()));
     tasks.addAll(ofTasks.values());
     List<Spelt> backwards = new ArrayList<>();
     for (List<Spelt> task; (task = tasks.poll()) != null; ) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Decimals;
 import dev.reprise.data.json.JsonOutput;
 import dev.reprise.store.Json;
 import java.math.BigDecimal;
@@ -144,7 +145,7 @@ public final class RowLines {
           JsonOutput.putDecimal(
               number.scaleByPowerOfTen(scale).longValue(), scale, room(out), out.size()));
     } else {
-      out.write(number.toPlainString().getBytes(UTF_8));
+      out.write(Decimals.plain(number).getBytes(UTF_8));
     }
   }
 

@@ -31,7 +31,16 @@ public final class Decimals {
    */
   private static final @Nullable VarHandle COMPACT = compact();
 
+  private static final int MOST_PLAIN_PLACES = 10_000;
+
   private Decimals() {}
+
+  /** A number's text, which has an exponent only if it would otherwise have thousands of zeros. */
+  public static String plain(BigDecimal number) {
+    return Math.abs((long) number.scale()) > MOST_PLAIN_PLACES
+        ? number.toString()
+        : number.toPlainString();
+  }
 
   private static @Nullable VarHandle compact() {
     try {

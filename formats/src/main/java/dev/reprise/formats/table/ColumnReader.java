@@ -2,6 +2,7 @@ package dev.reprise.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.api.connect.RowSchema.TypeName;
@@ -171,8 +172,8 @@ record ColumnReader(Field field, Value value) {
     return new ColumnReader(
         new Field(name, type, false),
         in ->
-            ((BigDecimal) Scalars.read(Kind.DECIMAL, in))
-                .setScale(type.scale(), RoundingMode.HALF_UP));
+            ColumnLimit.rescaled(
+                (BigDecimal) Scalars.read(Kind.DECIMAL, in), type.scale(), RoundingMode.HALF_UP));
   }
 
   private static ColumnReader json(String name, Shape shape) {

@@ -3,6 +3,7 @@ package dev.reprise.formats.table;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.data.codec.Decimals;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
@@ -78,7 +79,7 @@ public final class PartitionPath {
 
   private static String text(Object value) {
     return switch (value) {
-      case BigDecimal number -> number.toPlainString();
+      case BigDecimal number -> Decimals.plain(number);
       case LocalDateTime time ->
           DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
       default -> value.toString();

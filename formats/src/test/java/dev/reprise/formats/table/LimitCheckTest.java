@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LimitCheckTest {
   record Line(String item, @Nullable BigDecimal price, List<Integer> sizes) {}
@@ -160,6 +161,36 @@ class LimitCheckTest {
           .isNull();
       assertThat(refusal(format, Line.class, limits, new Line("/".repeat(84), null, List.of())))
           .hasMessageContaining("a folder's name");
+    }
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aShortDecimalWithAHugeExponentIsJudgedAtOnce() {
+    var format = Format.<Line>rows().decimal("price", 4, 2);
+    var limits = List.of(ColumnLimit.digits(List.of("price"), 4, 2));
+    for (String price : List.of("1e-300000000", "-9e-300000000", "0e300000000", "1e300000000")) {
+      var line = new Line("", new BigDecimal(price), List.of());
+      Throwable refusal = refusal(format, Line.class, limits, line);
+      if (price.equals("1e300000000")) {
+        assertThat(refusal).hasMessageContaining("can't hold 1E+300000000");
+      } else {
+        assertThat(refusal).isNull();
+      }
+      assertThat(PartitionPath.of(List.of("price"), List.of(new BigDecimal(price)), "f"))
+          .hasSizeLessThan(30);
+    }
+  }
+
+  @Test
+  void aSmallDecimalIsRoundedAsTheJdkDoes() {
+    for (int digits = -999; digits < 1000; digits += 7) {
+      for (int scale = -2; scale < 8; scale++) {
+        var number = BigDecimal.valueOf(digits, scale);
+        for (var mode : List.of(RoundingMode.HALF_UP, RoundingMode.FLOOR)) {
+          assertThat(ColumnLimit.rescaled(number, 2, mode)).isEqualTo(number.setScale(2, mode));
+        }
+      }
     }
   }
 }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Decimals;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.store.Json;
 import java.io.DataInput;
@@ -49,7 +50,7 @@ record OutputKey(long high, long low) {
         columns.merge(
             column.getKey().toLowerCase(Locale.ROOT),
             value.isNumber()
-                ? '"' + value.decimalValue().stripTrailingZeros().toPlainString() + '"'
+                ? '"' + Decimals.plain(value.decimalValue().stripTrailingZeros()) + '"'
                 : value.toString(),
             String::concat);
       }

@@ -285,25 +285,25 @@ final class PostgresSink implements BatchSink, ReadableSink, Sink.Marks {
   }
 
   private void load(OwnTables own, List<Output> outputs) throws SQLException, IOException {
-      List<List<Part>> alike = new ArrayList<>();
-      for (Output output : outputs) {
-        boolean begun = false;
-        for (Part part : output.parts()) {
-          if (!alike.isEmpty()
-              && !Objects.equals(part.schema(), alike.getFirst().getFirst().schema())) {
-            load(own, output.publisher(), alike);
-            alike.clear();
-          }
-          if (!begun || alike.isEmpty()) {
-            alike.add(new ArrayList<>());
-          }
-          begun = true;
-          alike.getLast().add(part);
+    List<List<Part>> alike = new ArrayList<>();
+    for (Output output : outputs) {
+      boolean begun = false;
+      for (Part part : output.parts()) {
+        if (!alike.isEmpty()
+            && !Objects.equals(part.schema(), alike.getFirst().getFirst().schema())) {
+          load(own, output.publisher(), alike);
+          alike.clear();
         }
+        if (!begun || alike.isEmpty()) {
+          alike.add(new ArrayList<>());
+        }
+        begun = true;
+        alike.getLast().add(part);
       }
-      if (!alike.isEmpty()) {
-        load(own, outputs.getLast().publisher(), alike);
-      }
+    }
+    if (!alike.isEmpty()) {
+      load(own, outputs.getLast().publisher(), alike);
+    }
   }
 
   /** The parts have one schema, and are grouped by their epochs. */

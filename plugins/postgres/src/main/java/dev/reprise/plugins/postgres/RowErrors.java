@@ -10,8 +10,8 @@ import org.postgresql.util.ServerErrorMessage;
 /** Tells a row's refusal from a failure that any other row would have met too. */
 final class RowErrors {
   /**
-   * Two keys that become one, bad data, a constraint, a view's check, a value past a limit, and what
-   * a trigger raises.
+   * Two keys that become one, bad data, a constraint, a view's check, a value past a limit, and
+   * what a trigger raises.
    */
   private static final Set<String> CLASSES = Set.of("21", "22", "23", "44", "54", "P0");
 

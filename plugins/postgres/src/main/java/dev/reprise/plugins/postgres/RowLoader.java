@@ -53,12 +53,14 @@ final class RowLoader {
   /** What a row sets in the one that it replaces. */
   private final List<Column> replaced;
 
-  /** Whether {@link StoredKeys} has what triggers make of the keys. If not, they should keep them. */
+  /**
+   * Whether {@link StoredKeys} has what triggers make of the keys. If not, they should keep them.
+   */
   boolean followsTriggers;
 
   /**
-   * Whether a trigger has given a row another key than was expected, even in a load since undone, or
-   * may have given one to the row that a deletion means.
+   * Whether a trigger has given a row another key than was expected, even in a load since undone,
+   * or may have given one to the row that a deletion means.
    */
   boolean metUnforeseenKey;
 
@@ -248,7 +250,8 @@ final class RowLoader {
                     .formatted(table.quoted(), deletedKeys()))
             .isEmpty()) {
       throw new SQLException(
-          "its row is still there after the DELETE, as when no row-level security policy lets this user delete it",
+          "its row is still there after the DELETE, as when no row-level security policy lets this"
+              + " user delete it",
           SPARED);
     }
   }
@@ -409,7 +412,8 @@ final class RowLoader {
     stage(rows);
     return Sql.query(
             connection,
-            "SELECT count(*) FROM %s s JOIN %s reprise_target ON %s".formatted(STAGING, table.quoted(), hasKeyOf("s")),
+            "SELECT count(*) FROM %s s JOIN %s reprise_target ON %s"
+                .formatted(STAGING, table.quoted(), hasKeyOf("s")),
             row -> row.getLong(1))
         .getFirst();
   }

@@ -37,13 +37,15 @@ record SpellingNotes(OwnTables own) {
         : "NULL::text[]";
   }
 
-  /** SQL for each spelling that has written a row, as {@code given}, with its {@code stored} one. */
+  /**
+   * SQL for each spelling that has written a row, as {@code given}, with its {@code stored} one.
+   */
   String writers() throws SQLException {
     return """
-        SELECT writer AS name, given COLLATE "C" AS given, note[2] COLLATE "C" AS stored
-        FROM (SELECT writer, mark::text[] AS note FROM %s WHERE %s OFFSET 0) notes, unnest(note[1:1] || note[3:]) given
-        WHERE note[2] IS NOT NULL\
-        """
+    SELECT writer AS name, given COLLATE "C" AS given, note[2] COLLATE "C" AS stored
+    FROM (SELECT writer, mark::text[] AS note FROM %s WHERE %s OFFSET 0) notes, unnest(note[1:1] || note[3:]) given
+    WHERE note[2] IS NOT NULL\
+    """
         .formatted(marks(), where());
   }
 

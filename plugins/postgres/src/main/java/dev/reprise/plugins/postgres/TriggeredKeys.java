@@ -15,9 +15,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Gives the rows in {@link StoredKeys} the keys under which a table has them, once its triggers have
- * been seen to change a key. Nothing is predicted: a written row has the key that its own upsert
- * returned, and any other is that of the one row which its key is known to have written.
+ * Gives the rows in {@link StoredKeys} the keys under which a table has them, once its triggers
+ * have been seen to change a key. Nothing is predicted: a written row has the key that its own
+ * upsert returned, and any other is that of the one row which its key is known to have written.
  */
 final class TriggeredKeys {
   private static final int WRITTEN_AT_ONCE = 5_000;
@@ -76,8 +76,7 @@ final class TriggeredKeys {
       String tidied =
           TIDYINGS.stream()
               .map(it ->
-                  "(%s::%s)"
-                      .formatted(it.formatted("reprise_last." + text.quoted()), text.type()))
+                  "(%s::%s)".formatted(it.formatted("reprise_last." + text.quoted()), text.type()))
               .collect(joining(", "));
       String others =
           key.stream()

@@ -1052,7 +1052,10 @@ class PostgresSinkTest {
                   .toList()));
       var row =
           new TableRow(
-              TableRow.Change.UPSERT, "r", "k", Collections.<@Nullable Object>nCopies(width, width));
+              TableRow.Change.UPSERT,
+              "r",
+              "k",
+              Collections.<@Nullable Object>nCopies(width, width));
       try (Sink sink = sink("t", "refused", "set-aside")) {
         sink.check(schema);
         var part = new RandomSpellingsTest.Rows(schema, List.of(row));
@@ -1090,9 +1093,13 @@ class PostgresSinkTest {
         """);
     change(sink("t", "user", "keeper", "password", "p"), Node.gone(2), Node.gone(9));
     assertThatIOException()
-        .isThrownBy(() -> change(sink("t", "user", "keeper", "password", "p"), Node.gone(1), Node.gone(3)))
+        .isThrownBy(
+            () -> change(sink("t", "user", "keeper", "password", "p"), Node.gone(1), Node.gone(3)))
         .withMessageContaining("policy");
-    change(sink("t", "user", "keeper", "password", "p", "refused", "set-aside"), Node.gone(1), Node.gone(3));
+    change(
+        sink("t", "user", "keeper", "password", "p", "refused", "set-aside"),
+        Node.gone(1),
+        Node.gone(3));
     assertThat(server.sql("SELECT id FROM t")).containsExactly("1");
     assertThat(server.sql("SELECT change FROM reprise_refused")).containsExactly("DELETE");
   }

@@ -55,8 +55,7 @@ class RandomSpellingsTest {
     DOMAIN_OF_A_DOMAIN("outer_name", "", TypeName.STRING, RandomSpellingsTest::cases),
     CASELESS_COLUMN("text COLLATE caseless", "", TypeName.STRING, RandomSpellingsTest::cases),
     CASELESS_INDEX("text", "", TypeName.STRING, RandomSpellingsTest::cases),
-    CITEXT_UNDER_A_TRIGGER(
-        "citext", "NEW.v = NEW.v", TypeName.STRING, RandomSpellingsTest::cases),
+    CITEXT_UNDER_A_TRIGGER("citext", "NEW.v = NEW.v", TypeName.STRING, RandomSpellingsTest::cases),
     VARCHAR("varchar(3)", "", TypeName.STRING, i -> padded("%03d".formatted(i))),
     CHAR("char(5)", "", TypeName.STRING, i -> padded("c" + i)),
     NUMERIC("numeric", "", TypeName.DECIMAL, i -> decimals(i, "", ".0", ".00")),
@@ -199,7 +198,8 @@ class RandomSpellingsTest {
                       default -> "";
                     },
                     kind == Kind.DOMAIN_OF_A_DOMAIN
-                        ? "CREATE DOMAIN inner_name AS citext; CREATE DOMAIN outer_name AS inner_name"
+                        ? "CREATE DOMAIN inner_name AS citext; CREATE DOMAIN outer_name AS"
+                              + " inner_name"
                         : "",
                     kind.type)
             + (kind == Kind.CASELESS_INDEX ? "CREATE UNIQUE INDEX ON t (k COLLATE caseless);" : "")

@@ -381,7 +381,8 @@ class TableWatchTest extends FollowedTable {
         "CREATE TABLE #_all (LIKE #) PARTITION BY LIST (id); CREATE PUBLICATION @ FOR TABLE #, #_all WITH (publish_via_partition_root = %s)"
             .formatted(viaRoot));
     whileStopped(
-        "ALTER TABLE #_all ATTACH PARTITION # DEFAULT; UPDATE # SET v = 2; ALTER TABLE #_all DETACH PARTITION #");
+        "ALTER TABLE #_all ATTACH PARTITION # DEFAULT; UPDATE # SET v = 2; ALTER TABLE #_all DETACH"
+            + " PARTITION #");
     if (viaRoot) {
       assertThatIOException().isThrownBy(this::catchUp).withMessageContaining("partition_root");
     } else {
@@ -419,7 +420,8 @@ class TableWatchTest extends FollowedTable {
   @Test
   void aKeyWithAGeneratedColumnIsRefused() throws Exception {
     sql(
-        "CREATE TABLE # (id int, g int GENERATED ALWAYS AS (id / 9) STORED, PRIMARY KEY (g, id)); ALTER TABLE # REPLICA IDENTITY FULL");
+        "CREATE TABLE # (id int, g int GENERATED ALWAYS AS (id / 9) STORED, PRIMARY KEY (g, id));"
+            + " ALTER TABLE # REPLICA IDENTITY FULL");
     assertThatIllegalArgumentException()
         .isThrownBy(newSource()::plan)
         .withMessageContaining("generated");

@@ -3,6 +3,7 @@ package dev.reprise.plugins.lake.iceberg;
 import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.api.connect.RowSchema.TypeName;
@@ -160,7 +161,7 @@ final class ColumnMapping {
         from.scale() <= to.scale()
             && from.precision() - from.scale() <= to.precision() - to.scale();
     return from.name() == TypeName.DECIMAL && fits
-        ? it -> ((BigDecimal) it).setScale(to.scale(), RoundingMode.HALF_UP)
+        ? it -> ColumnLimit.rescaled((BigDecimal) it, to.scale(), RoundingMode.HALF_UP)
         : null;
   }
 }

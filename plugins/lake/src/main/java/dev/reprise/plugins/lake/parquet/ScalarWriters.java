@@ -2,6 +2,7 @@ package dev.reprise.plugins.lake.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.connect.ColumnLimit;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -72,8 +73,9 @@ public final class ScalarWriters {
       PrimitiveType type, DecimalLogicalTypeAnnotation digits, ColumnWriter column) {
     Function<Object, BigInteger> unscaled =
         it -> {
-          BigDecimal value = ((BigDecimal) it).setScale(digits.getScale(), RoundingMode.HALF_UP);
-          if (value.precision() > digits.getPrecision()) {
+          BigDecimal value =
+              ColumnLimit.rescaled((BigDecimal) it, digits.getScale(), RoundingMode.HALF_UP);
+          if (value.scale() != digits.getScale() || value.precision() > digits.getPrecision()) {
             throw new ArithmeticException(
                 "its %s does not fit %s".formatted(type.getName(), digits));
           }
