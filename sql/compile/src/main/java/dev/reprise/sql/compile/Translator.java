@@ -117,7 +117,7 @@ final class Translator implements Translation {
             .toList();
     split.forEach(it -> orderNeeds.add(it.steady()));
     split.forEach(it -> dateNeeds.add(it.steady()));
-    Map<InsertPlan, KeyedOutput> keyed = new IdentityHashMap<>();
+    var keyed = new IdentityHashMap<InsertPlan, KeyedOutput>();
     for (VaryingColumns columns : split) {
       InsertPlan insert = columns.steady();
       var writer = new TableWriter("", insert.target(), this);
