@@ -28,7 +28,13 @@ enum LibraryFix {
   EARLIER_ROWS_ARE_DELETED(
       Library.SQL,
       3,
-      "the deletion of a row from before the script's start reaches a keyed output");
+      "the deletion of a row from before the script's start reaches a keyed output"),
+  CHANGES_ARE_READ_IN_ORDER(
+      Library.SQL, 3, "a folder of changes with no primary key is read one file after another"),
+  FIRST_PLAN_STOPS(Library.SQL, 3, "an overflow, or files out of order, stop plan version 1 too"),
+  LOOKUPS_KEEP_MATCHES(Library.SQL, 3, "a lookup keeps a row that its table spells otherwise"),
+  VALUES_OF_0_8(
+      Library.SQL, 3, "SPLIT of an empty text is empty, and an aggregate drops retracted bytes");
 
   enum Library {
     /** A script's edition ends its digest, and is raised in {@code CodeFile}. */

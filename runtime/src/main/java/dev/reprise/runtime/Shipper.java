@@ -131,7 +131,12 @@ final class Shipper {
     if (!Gate.READING_POSITIONS.isOpenAt(runner.owner.assignment.level())) {
       return;
     }
-    var shared = SharedKeys.of(dataflow, plan, it -> urlIfAtOnce(it) == null);
+    boolean appendedToo = Gate.POSITIONS_OF_APPENDED_KEYS.isOpenAt(runner.owner.assignment.level());
+    var shared =
+        SharedKeys.of(
+            dataflow,
+            plan,
+            it -> urlIfAtOnce(it) == null && (appendedToo || !dataflow.onlyAppendsTo(it)));
     outbox.keepPositions(shared.operators(), runner::readingPosition);
     for (Sink sink : sinks) {
       if (shared.outputs().contains(sink.port.target())) {

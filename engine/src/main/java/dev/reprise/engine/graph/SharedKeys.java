@@ -53,7 +53,7 @@ public record SharedKeys(Set<String> outputs, Set<String> operators) {
         OutputRows rows = operator.ports().get(sink.port()).rows();
         boolean keyed =
             sink.format() instanceof Format.Enveloped || (rows != null && !rows.key().isEmpty());
-        if (keyed && !code.onlyAppendsTo(output) && shares.test(operator, output)) {
+        if (keyed && shares.test(operator, output)) {
           outputs.add(output);
           needed = true;
         }

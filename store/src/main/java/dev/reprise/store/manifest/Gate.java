@@ -47,6 +47,8 @@ public enum Gate {
   RUNNING_CLOCK(7),
   /** Tasks send and stage reading positions. */
   READING_POSITIONS(7),
+  /** They do so too for a script's output that has keys and only appends. */
+  POSITIONS_OF_APPENDED_KEYS(8),
   /** Large changes and summaries are stored in sections. */
   SECTIONS(7),
   /** A manifest may have an {@link Amendment}. */

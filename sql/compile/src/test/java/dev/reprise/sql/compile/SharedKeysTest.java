@@ -37,7 +37,7 @@ class SharedKeysTest {
           4 | false | INSERT INTO ids SELECT MAX(id), SUM(v) FROM t GROUP BY name
           4 | true  | INSERT INTO names SELECT name, SUM(v) FROM t GROUP BY name
           4 | false | INSERT INTO topic SELECT name, SUM(v) FROM t GROUP BY name
-          4 | false | INSERT INTO events SELECT name, v FROM t
+          4 | true  | INSERT INTO events SELECT name, v FROM t
           1 | true  | EXECUTE STATEMENT SET BEGIN INSERT INTO ids SELECT id, SUM(v) FROM t GROUP BY id; INSERT INTO ids SELECT id, v FROM t; END
           """)
   void aScriptPaysOnlyWhereItsPlanProvesNothing(int tasks, boolean shared, String insert) {
