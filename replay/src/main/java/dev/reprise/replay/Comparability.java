@@ -119,7 +119,7 @@ public final class Comparability {
       return;
     }
     String changed = operator + ": " + String.join("; ", changes);
-    if (ChainParts.startsWithState(part)) {
+    if (ChainParts.startsWithState(part) || mayMatchOlderRows(part.contents())) {
       throw new CannotVerify(
           "this code would misread the state that epoch %s starts from. %s. %s"
               .formatted(
@@ -131,6 +131,15 @@ public final class Comparability {
           "the bundle has only the input that production's script gave. %s. %s"
               .formatted(changed, NoChangeHint.toReachBack(whole, part.contents().firstEpoch())));
     }
+  }
+
+  /** A join's key may hold nothing just because its match is stored under an old key. */
+  private boolean mayMatchOlderRows(Contents part) {
+    Plan.Task task = before.tasks(part.operator()).getFirst();
+    return is.script() != null
+        && part.firstEpoch() > 1
+        && task.operator().kind() != Plan.Kind.WINDOW
+        && before.channels(task).size() > 1;
   }
 
   /** A script describes its operators by its own names for them. */
