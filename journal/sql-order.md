@@ -27,3 +27,4 @@ The operator's input and output get other types, so tests that were kept earlier
 
 ## What it costs
 
+Two more shuffles for each operator that is numbered, and one for each that is sorted by time. A row with no result still sends a record, to end its turn. None of this has been timed.

@@ -45,13 +45,14 @@ public final class HostedLibrary {
 
   /** It reads only the names at the jar's end, and is empty if the jar lacks the library. */
   static OptionalInt editionIn(Store store, StoredObject jar) throws IOException {
-    ByteBuffer end = tail(store, jar, END_BYTES);
-    int at = new String(end.array(), ISO_8859_1).lastIndexOf(END_MARK);
-    if (at < 0 || at + 16 > end.capacity()) {
+    byte[] end = tail(store, jar, END_BYTES);
+    int at = new String(end, ISO_8859_1).lastIndexOf(END_MARK);
+    if (at < 0 || at + 16 > end.length) {
       throw new IOException(jar.name() + " does not end as a jar does");
     }
-    long listed = Integer.toUnsignedLong(end.order(ByteOrder.LITTLE_ENDIAN).getInt(at + 12));
-    String names = new String(tail(store, jar, listed + END_BYTES).array(), ISO_8859_1);
+    long listed =
+        Integer.toUnsignedLong(ByteBuffer.wrap(end).order(ByteOrder.LITTLE_ENDIAN).getInt(at + 12));
+    String names = new String(tail(store, jar, listed + END_BYTES), ISO_8859_1);
     Matcher edition = EDITION.matcher(names);
     if (edition.find()) {
       return OptionalInt.of(Integer.parseInt(edition.group(1)));
@@ -59,9 +60,9 @@ public final class HostedLibrary {
     return names.contains(FOLDER + "FlinkJob.class") ? OptionalInt.of(1) : OptionalInt.empty();
   }
 
-  private static ByteBuffer tail(Store store, StoredObject jar, long most) throws IOException {
+  private static byte[] tail(Store store, StoredObject jar, long most) throws IOException {
     var bytes = ByteBuffer.allocate(Math.toIntExact(Math.min(jar.length(), most)));
     store.read(jar, jar.length() - bytes.capacity(), bytes);
-    return bytes;
+    return bytes.array();
   }
 }

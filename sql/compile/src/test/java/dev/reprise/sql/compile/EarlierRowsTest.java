@@ -44,7 +44,7 @@ class EarlierRowsTest {
   private static final String REPEATS = "SET 'table.exec.source.cdc-events-duplicate' = '%s';";
 
   /** {@code terse} is whether some old rows have only their key. */
-  private enum Input {
+  enum Input {
     EXACT(REPEATS.formatted(false), CHANGES, false),
     TOPIC("", CHANGES, false),
     TERSE_TOPIC("", CHANGES, true),
@@ -64,9 +64,9 @@ class EarlierRowsTest {
     }
   }
 
-  private record Row(int k, int v) {}
+  record Row(int k, int v) {}
 
-  private enum Query {
+  enum Query {
     COPY("SELECT id, n FROM t", Row::new),
     COMPUTED("SELECT id, 60 / COALESCE(n + 1, 0) FROM t", (id, n) -> new Row(id, 60 / (n + 1))),
     FILTERED(
