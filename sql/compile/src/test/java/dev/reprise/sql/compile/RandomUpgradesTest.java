@@ -1,6 +1,7 @@
 package dev.reprise.sql.compile;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Aggregate;
@@ -111,7 +112,8 @@ class RandomUpgradesTest {
   private static final Held<?> STAMPED =
       new Held<>(Stamped.class, n -> new Stamped(stamp(n)), it -> it.v.getNanos());
   private static final Held<?> EXACT =
-      new Held<>(Exact.class, n -> new Exact(stamp(n).toInstant()), it -> it.v.getNano());
+      new Held<>(
+          Exact.class, n -> new Exact(stamp(n).toInstant()), it -> Timestamp.from(it.v).getNanos());
   private static final Held<?> DATED =
       new Held<>(Dated.class, n -> new Dated(date(n)), it -> nanos(it.v));
 
@@ -226,7 +228,7 @@ class RandomUpgradesTest {
                 .aggregate("op", String.class, last, (_, _, it) -> show.apply(it));
         case JOIN ->
             values
-                .join(values, ofMillis(9_000), ofMillis(9_000))
+                .join(values, ofSeconds(9), ofSeconds(9))
                 .leftOuter("op", String.class, (it, _, _) -> show.apply(it));
         case WAITING ->
             values
@@ -364,7 +366,7 @@ class RandomUpgradesTest {
                 .apply(
                     pipeline
                         .read("in", Event.class)
-                        .eventTime(Event::ts, ofMillis(1_000))
+                        .eventTime(Event::ts, ofSeconds(1))
                         .keyBy(Event::key))
                 .writeTo("out");
   }
