@@ -665,7 +665,7 @@ public final class ClusterClient implements AutoCloseable {
         }
       }
       Set<String> awaited = InputOrder.awaitedAmong(job.inputs());
-      var here = new Connectors(job.name(), Connectors.class.getClassLoader());
+      var here = new Connectors(job.name(), code.get().getClass().getClassLoader());
       Plan plan =
           Planner.plan(
               code,

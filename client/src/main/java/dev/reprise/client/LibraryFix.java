@@ -25,6 +25,7 @@ enum LibraryFix {
   HOSTED_REPLAYS(Library.FLINK, 2, "exceptions and maps of enums replay, and a gauge may throw"),
   HOSTED_MEANINGS(Library.FLINK, 2, "an upgrade compares windows, aggregates and types of state"),
   SQL_OF_0_7(Library.SQL, 2, "those of release 0.7.0, which its changelog lists"),
+  MISSING_PARTITIONS(Library.SQL, 3, "a file whose path lacks a partition's column is not read"),
   EARLIER_ROWS_ARE_DELETED(
       Library.SQL,
       3,

@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.api.connect.RowSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
@@ -105,6 +106,10 @@ public final class FolderSource implements Source {
 
   final FileChoices choices;
   List<String> expected = List.of();
+
+  /** The fields of the type that reads files of rows. */
+  Supplier<List<RowSchema.Field>> wanted = List::of;
+
   private @Nullable FileFormat rowFormat;
 
   /** The range that is to finish its file before another range is read. */
@@ -201,6 +206,9 @@ public final class FolderSource implements Source {
     if (follow && (choices.format() != null || choices.ordered() || choices.headers())) {
       throw new IllegalArgumentException(
           "a followed folder can't have the options format, ordered or partitions");
+    }
+    if (!follow) {
+      AbsentColumns.refuse(this, files);
     }
     if (files.size() > MAX_FILES || choices.ordered()) {
       return FileRange.plan(files, folder);

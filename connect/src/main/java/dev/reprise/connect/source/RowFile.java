@@ -45,7 +45,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
   private long version;
 
   private boolean readSince;
-  private TextFields texts = TextFields.of(List.of(), FileChoices.NONE);
+  private TextFields texts = TextFields.of(List.of(), List.of(), FileChoices.NONE);
   private FileFormat.@Nullable Reader reader;
   private RowSchema schema = new RowSchema(List.of(), List.of());
 
@@ -59,6 +59,13 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
             ? PlannedEnd.of(file)
             : new PlannedEnd(Long.parseLong(begun[0]), begun[1]);
     this.rows = from.offset();
+  }
+
+  /** The columns of a file's rows, with those that its folders name. */
+  static List<Field> columnsOf(FolderSource source, Source.Partition file) throws IOException {
+    var unread = new RowFile(source, file, Cursor.START);
+    requireNonNull(unread.open()).close();
+    return unread.schema.columns();
   }
 
   @Override
@@ -137,7 +144,7 @@ final class RowFile implements Source.Reader, FileFormat.StoredFile {
     }
     end = end != null ? end : endNow();
     FileFormat.Reader opened = openRows(source.rowFormat());
-    texts = TextFields.of(opened.schema().columns(), source.choices);
+    texts = TextFields.of(opened.schema().columns(), source.wanted.get(), source.choices);
     List<Field> columns = new ArrayList<>(texts.type().parts());
     PartitionPath.valuesIn(name)
         .forEach((column, value) -> {

@@ -1,5 +1,8 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.data.record.Rule;
+import dev.reprise.api.connect.RowSchema;
+import java.util.function.Supplier;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
@@ -152,7 +155,12 @@ public final class SourceIntake {
     this.bounded = source.bounded();
     this.idleNanos = idle == null || bounded ? NEVER : idle.toNanos();
     this.causes = causes;
-    chunk = new Chunk(() -> StagedRows.columnsOf(self.operator().inputSchema()));
+    Supplier<List<RowSchema.Field>> wanted =
+        () -> StagedRows.columnsOf(self.operator().inputSchema());
+    chunk = new Chunk(wanted);
+    if (source instanceof FolderSource files && Rule.UNMARKED_TEXT.isIn(self.operator().rules())) {
+      files.wanted = wanted;
+    }
     List<Plan.Partition> plan = self.operator().partitions();
     serial = source instanceof FolderSource files && files.choices.serial();
     names = serial ? new Share(self, 1) : new Share(self);

@@ -1,5 +1,8 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.data.json.FieldSpelling;
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.RowSchema;
@@ -28,22 +31,40 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
   /** No reader of text takes this, so it fails only a record whose field is used. */
   private static final String NO_TEXT = "{\"bytes\":\"not UTF-8\"}";
 
-  /** A path has dots between the names of rows' fields, and nothing for a list or a map. */
-  static TextFields of(List<Field> columns, FileChoices choices) {
-    return of(new RowSchema.Type(TypeName.ROW, 0, 0, columns), "", choices);
+  /** {@code wanted} are the fields of the type that reads the rows, whose texts count as chosen. */
+  static TextFields of(List<Field> columns, List<Field> wanted, FileChoices choices) {
+    Set<String> strings = new HashSet<>();
+    FieldPaths.visit(
+        wanted,
+        (path, type) -> {
+          if (type.name() == TypeName.STRING) {
+            strings.add(FieldSpelling.plain(path));
+          }
+        });
+    Set<String> text = new HashSet<>(choices.text());
+    FieldPaths.visit(
+        columns,
+        (path, type) -> {
+          if (type.name() == TypeName.BYTES
+              && strings.contains(FieldSpelling.plain(path))
+              && !choices.bytes().contains(path)) {
+            text.add(path);
+          }
+        });
+    return of(new RowSchema.Type(TypeName.ROW, 0, 0, columns), "", text, choices.bytes());
   }
 
   @Nullable Object apply(@Nullable Object value) {
     return value == null || change == null ? value : change.apply(value);
   }
 
-  private static TextFields of(RowSchema.Type type, String path, FileChoices choices) {
-    if (type.name() == TypeName.BYTES && choices.text().contains(path)) {
+  private static TextFields of(RowSchema.Type type, String path, Set<String> text, Set<String> bytes) {
+    if (type.name() == TypeName.BYTES && text.contains(path)) {
       return new TextFields(RowSchema.Type.of(TypeName.JSON), it -> json((byte[]) it));
-    } else if (type.name() == TypeName.JSON && choices.text().contains(path)) {
+    } else if (type.name() == TypeName.JSON && text.contains(path)) {
       return new TextFields(RowSchema.Type.of(TypeName.STRING), null);
     } else if ((type.name() == TypeName.STRING || type.name() == TypeName.JSON)
-        && choices.bytes().contains(path)) {
+        && bytes.contains(path)) {
       return new TextFields(RowSchema.Type.of(TypeName.BYTES), it -> it.toString().getBytes(UTF_8));
     }
     List<TextFields> parts = new ArrayList<>();
@@ -55,8 +76,8 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
               : path.isEmpty() ? field.name() : path + "." + field.name();
       parts.add(
           type.name() == TypeName.MAP && parts.isEmpty()
-              ? ofKeys(field.type(), choices.text().contains(path + ".key"))
-              : of(field.type(), inner, choices));
+              ? ofKeys(field.type(), text.contains(path + ".key"))
+              : of(field.type(), inner, text, bytes));
       fields.add(new Field(field.name(), parts.getLast().type, field.nullable()));
     }
     return new TextFields(

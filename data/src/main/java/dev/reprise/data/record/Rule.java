@@ -99,6 +99,9 @@ public enum Rule {
    */
   FIRST_WORDS(8),
 
+  /** A Java {@code String} gets the text of Parquet's unmarked bytes, and not their Base64. */
+  UNMARKED_TEXT(8),
+
   /** More records are proved unchanged, so fewer are made again and found not to repeat. */
   WIDER_WITNESS(7);
 

@@ -1,5 +1,7 @@
 package dev.reprise.plugins.lake;
 
+import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.plugins.lake.invoices.Invoices;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,17 +52,66 @@ class ForeignTablesIT {
   }
 
   @Test
-  void aFieldThatIsReadMayBeAbsentButNotSpeltInAnotherCase() throws Exception {
+  void aFieldThatIsReadMayBeAbsentFromSomeFilesButNotSpeltInAnotherCase() throws Exception {
     DuckDb.run(
         "COPY (SELECT {'zipCode': 1, 'n': 2} r, MAP {'k': [{'Id': 3}]} m) TO '%s/a.parquet'"
             .formatted(Files.createDirectory(dir.resolve("t"))));
     String columns = "r ROW<zipcode INT, n INT, later INT>, m MAP<STRING, ARRAY<ROW<id INT>>>";
 
-    assertThat(select("t.r.n, t.r.later", columns)).containsExactly("[2, null]");
+    assertThatThrownBy(() -> select("t.r.later", columns))
+        .hasMessageContaining("has the column r.later");
+    DuckDb.run("COPY (SELECT {'n': 4, 'later': 5} r) TO '%s/t/0.parquet'".formatted(dir));
+    assertThat(select("t.r.n, t.r.later", columns)).containsExactly("[2, null]", "[4, 5]");
     assertThatThrownBy(() -> select("r", columns))
         .hasMessageContaining("spells the column r.zipcode as r.zipCode");
     assertThatThrownBy(() -> select("m", columns))
         .hasMessageContaining("spells the column m.id as m.Id");
+  }
+
+  @Test
+  void aColumnThatNoFileHasIsRefusedIfItIsRead() throws Exception {
+    DuckDb.run(
+        "COPY (SELECT 1 id, 10 discount, 'york' depot) TO '%s/t' (FORMAT parquet, PARTITION_BY (depot))"
+            .formatted(dir));
+    String columns = "id INT, discuont INT, depot STRING";
+
+    assertThat(select("id, depot", columns)).containsExactly("[1, york]");
+    assertThatThrownBy(() -> select("discuont", columns))
+        .hasMessageContainingAll("has the column discuont", "discount");
+  }
+
+  @Test
+  void aFileWhosePathLacksAPartitionsColumnIsNotReadAsNull() throws Exception {
+    Files.writeString(Files.createDirectories(dir.resolve("t/depotcode=york")).resolve("a"), "{}");
+    String query =
+        "CREATE TABLE t (id INT, %1$s STRING) PARTITIONED BY (%1$s) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json'); SELECT * FROM t";
+    var reprise = new Command(dir);
+
+    assertThat(reprise.ok("sql", "--final", "-e", query.formatted("depotcode")))
+        .containsExactly("[null, york]");
+    assertThatThrownBy(() -> reprise.ok("sql", "--final", "-e", query.formatted("depotCode")))
+        .hasMessageContainingAll("no folder depotCode=", "[depotcode]");
+  }
+
+  @Test
+  void aJavaStringGetsTheTextOfBytesThatAreNotMarkedAsText() throws Exception {
+    DuckDb.run(
+        """
+        COPY (SELECT encode('Köln') pay_state, [{'sku': 'x'::BLOB}] lines, MAP {'k'::BLOB: 'v'::BLOB} tags,
+          'ab'::BLOB seal) TO '%s/a.parquet'
+        """
+            .formatted(Files.createDirectory(dir.resolve("t"))));
+    String jar = PipelineJar.of(dir, Invoices.class).toString();
+    var reprise = new Command(dir);
+
+    try (var _ = reprise.startNode()) {
+      reprise.ok("submit", jar, "--name", "p", "--in", "in=t", "--out", "out=out", "--wait");
+    }
+
+    assertThat(
+            DuckDb.run(
+                "SELECT pay_state, lines[1].sku, tags.k, seal FROM '%s/out/*.jsonl'".formatted(dir)))
+        .containsExactly("Köln|x|v|YWI=");
   }
 
   @Test

@@ -62,9 +62,14 @@ public final class KafkaMessages {
     envelope.timestamp(micros == null ? Message.NO_TIMESTAMP : Micros.toMillis(micros));
   }
 
-  /** One header's value as text. A file's record has its partition's values as headers. */
+  /** A partition column's text. A file's record has its folders' values as headers. */
   public static @Nullable String headerText(Map<String, byte @Nullable []> headers, String name) {
     byte[] value = headers.get(name);
+    if (value == null && !headers.containsKey(name)) {
+      throw new IllegalArgumentException(
+          "this row's file is in no folder %s=VALUE, and its path names %s. Spell the column as the folders do, or leave the file out with ?files=PATTERN"
+              .formatted(name, headers.keySet()));
+    }
     return value == null ? null : new String(value, UTF_8);
   }
 }
