@@ -429,7 +429,6 @@ public final class Recording implements AutoCloseable {
           deployment.committedBefore(epoch + 1);
         }
         case Report.Recorded done -> recorded = done;
-        case Report.BarrierWanted _, Report.Active _ -> {} // The test says when epochs end.
         case Report other -> throw new AssertionError(other);
       }
     }
@@ -470,11 +469,11 @@ public final class Recording implements AutoCloseable {
   }
 
   private Report next() throws InterruptedException {
-    Report report = reports.poll(300, TimeUnit.SECONDS);
-    if (report == null) {
-      throw new AssertionError("the worker reported nothing");
-    }
-    return report;
+    return switch (reports.poll(300, TimeUnit.SECONDS)) {
+      case null -> throw new AssertionError("the worker reported nothing");
+      case Report.BarrierWanted _, Report.Active _ -> next(); // The test says when epochs end.
+      case Report other -> other;
+    };
   }
 
   private long now() {
