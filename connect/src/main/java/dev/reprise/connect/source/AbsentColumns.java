@@ -1,10 +1,10 @@
 package dev.reprise.connect.source;
 
 import dev.reprise.api.connect.RowSchema.Field;
-import java.util.Map;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 

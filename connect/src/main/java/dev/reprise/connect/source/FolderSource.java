@@ -1,11 +1,11 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.api.connect.RowSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
 import dev.reprise.api.connect.FileFormat;
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.ledger.Share;

@@ -1,8 +1,6 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.data.record.Rule;
 import dev.reprise.api.connect.RowSchema;
-import java.util.function.Supplier;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
@@ -10,6 +8,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.connect.ledger.Share;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.manifest.FileRead;
@@ -34,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

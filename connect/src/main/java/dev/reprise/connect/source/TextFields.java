@@ -1,21 +1,21 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.data.json.FieldSpelling;
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.json.FieldSpelling;
 import dev.reprise.data.json.JsonOutput;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,8 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
     return value == null || change == null ? value : change.apply(value);
   }
 
-  private static TextFields of(RowSchema.Type type, String path, Set<String> text, Set<String> bytes) {
+  private static TextFields of(
+      RowSchema.Type type, String path, Set<String> text, Set<String> bytes) {
     if (type.name() == TypeName.BYTES && text.contains(path)) {
       return new TextFields(RowSchema.Type.of(TypeName.JSON), it -> json((byte[]) it));
     } else if (type.name() == TypeName.JSON && text.contains(path)) {

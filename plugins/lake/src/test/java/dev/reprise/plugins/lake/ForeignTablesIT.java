@@ -1,10 +1,10 @@
 package dev.reprise.plugins.lake;
 
-import dev.reprise.fixtures.PipelineJar;
-import dev.reprise.plugins.lake.invoices.Invoices;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.plugins.lake.invoices.Invoices;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -84,7 +84,8 @@ class ForeignTablesIT {
   void aFileWhosePathLacksAPartitionsColumnIsNotReadAsNull() throws Exception {
     Files.writeString(Files.createDirectories(dir.resolve("t/depotcode=york")).resolve("a"), "{}");
     String query =
-        "CREATE TABLE t (id INT, %1$s STRING) PARTITIONED BY (%1$s) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json'); SELECT * FROM t";
+        "CREATE TABLE t (id INT, %1$s STRING) PARTITIONED BY (%1$s) WITH ('connector' ="
+            + " 'filesystem', 'path' = 't', 'format' = 'json'); SELECT * FROM t";
     var reprise = new Command(dir);
 
     assertThat(reprise.ok("sql", "--final", "-e", query.formatted("depotcode")))
@@ -110,7 +111,8 @@ class ForeignTablesIT {
 
     assertThat(
             DuckDb.run(
-                "SELECT pay_state, lines[1].sku, tags.k, seal FROM '%s/out/*.jsonl'".formatted(dir)))
+                "SELECT pay_state, lines[1].sku, tags.k, seal FROM '%s/out/*.jsonl'"
+                    .formatted(dir)))
         .containsExactly("Köln|x|v|YWI=");
   }
 
