@@ -1,7 +1,7 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
-import dev.reprise.api.connect.RowSchema.Type;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -14,11 +14,12 @@ final class FieldPaths {
   private FieldPaths() {}
 
   /** Gives each path with the type of what it names, which is never a list or a map. */
-  static void visit(List<Field> columns, BiConsumer<String, Type> visitor) {
+  static void visit(List<Field> columns, BiConsumer<String, RowSchema.Type> visitor) {
     columns.forEach(it -> visit(it.name(), it.type(), visitor));
   }
 
-  private static void visit(String path, Type type, BiConsumer<String, Type> visitor) {
+  private static void visit(
+      String path, RowSchema.Type type, BiConsumer<String, RowSchema.Type> visitor) {
     if (type.name() == TypeName.MAP) {
       visit(path + ".key", type.parts().getFirst().type(), visitor);
     }
