@@ -1,5 +1,7 @@
 package dev.reprise.connect.rewind;
 
+import dev.reprise.api.Message;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -166,6 +168,7 @@ final class TableDifference implements Closeable {
       if (later.respelt.contains(key)) {
         replayed.add(key);
       } else if (Arrays.equals(valueOf(wanted), valueOf(has))
+          && !hasOtherMetadata(has, wanted, undone.last.get(key))
           && !(has != null && isRespelt(has, undone))) {
         continue;
       }
@@ -197,6 +200,27 @@ final class TableDifference implements Closeable {
 
   private static byte @Nullable [] valueOf(@Nullable KeyValue entry) {
     return entry == null ? null : entry.message().value();
+  }
+
+  /** A timestamp counts only if a record gave it, and not the broker. A row has none. */
+  private static boolean hasOtherMetadata(
+      @Nullable KeyValue has, @Nullable KeyValue wanted, @Nullable KeyValue undone) {
+    if (has == null || wanted == null || has.deletes()) {
+      return false;
+    }
+    Message is = has.message();
+    Message was = wanted.message();
+    boolean otherTime =
+        was.timestamp() >= 0
+            ? is.timestamp() != was.timestamp()
+            : undone != null && undone.message().timestamp() >= 0;
+    return (otherTime && is.timestamp() >= 0) || !headersOf(is).equals(headersOf(was));
+  }
+
+  private static List<?> headersOf(Message message) {
+    return message.headers().stream()
+        .map(it -> List.of(it.name(), Optional.ofNullable(it.value()).map(ByteBuffer::wrap)))
+        .toList();
   }
 
   /** Whether a side has the held row in another spelling. */

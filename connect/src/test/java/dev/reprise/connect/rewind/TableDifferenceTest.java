@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableDifferenceTest {
@@ -39,6 +40,37 @@ class TableDifferenceTest {
       assertThat(table).isEqualTo(wanted);
       assertThat(difference.changes()).isEqualTo(difference.differing()).isEqualTo(differing);
     }
+  }
+
+  /** A broker gives a message with no timestamp one of its own. */
+  @ParameterizedTest
+  @CsvSource({
+    "a, 5, a, 5, 0",
+    "a, 5, a, 6, 1",
+    "a, 5, b, 5, 1",
+    "a, -1, b, -1, 1",
+    "a, -1, a, -1, 0",
+    "a, -1, a, 6, 1"
+  })
+  void aMessageIsLeftAloneOnlyIfItsHeadersAndItsGivenTimestampAreAsTheyWere(
+      String header, long timestamp, String undoneHeader, long undoneTimestamp, int changes)
+      throws IOException {
+    try (var sides = new TableDifference.Sides();
+        var difference = new TableDifference(1 << 20)) {
+      sides.later().add(message(header, timestamp));
+      sides.undone().add(message(undoneHeader, undoneTimestamp));
+      sides.held().add(message(undoneHeader, undoneTimestamp < 0 ? 99 : undoneTimestamp));
+      difference.compare(sides, TableDifference.Keys.UNDONE, null);
+      List<Message> sent = new ArrayList<>();
+      difference.forEachChange(it -> sent.add(it.message()));
+      assertThat(sent).hasSize(changes).allMatch(it -> it.timestamp() == timestamp);
+      assertThat(sent).allMatch(it -> header.equals(it.header("h")));
+    }
+  }
+
+  private static KeyValue message(String header, long timestamp) {
+    var headers = List.of(new Message.Header("h", header.getBytes(UTF_8)));
+    return new KeyValue("", new Message(new byte[1], new byte[1], headers, timestamp));
   }
 
   @Test
