@@ -101,33 +101,69 @@ final class PostgresFinder implements RowFinder {
   }
 
   /**
-   * A list to select, whose JSON is that of the rows that an output wrote. A text column takes any
-   * field.
+   * A list to select, whose JSON is that of the rows that an output wrote. Each value is one that
+   * its column takes back unchanged, or else fits no field.
    */
   static String asPublished(ColumnFit fit) {
     var list = new StringJoiner(", ");
     for (int i = 0; i < fit.schema().columns().size(); i++) {
       RowSchema.Field field = fit.schema().columns().get(i);
       Column column = fit.columns().get(i);
-      String name = column.quoted();
-      String cast =
-          switch (field.type().name()) {
-            case BOOLEAN -> name + "::boolean";
-            case INT, LONG -> name + "::numeric::int8";
-            case DECIMAL -> name + "::numeric";
-            case FLOAT, DOUBLE -> column.typeName().startsWith("float") ? name : name + "::numeric";
-            case DATE -> name + "::date";
-            case LIST, MAP, ROW, JSON -> column.category().equals("S") ? name + "::json" : name;
-            case STRING, BYTES, UUID, TIME, TIMESTAMP, INSTANT -> select(column, field.type());
-          };
-      if (column.typeName().equals("_bytea")) {
-        cast =
-            "CASE WHEN %1$s IS NOT NULL THEN ARRAY(SELECT translate(encode(reprise_item, 'base64'), E'\\n', '') FROM unnest(%1$s) reprise_item) END"
-                .formatted(name);
+      String value =
+          column.category().equals("S")
+              ? fromText(column, field.type())
+              : fromOwnType(column, field.type());
+      if (column.typeName().matches("_?float[48]")) {
+        // A session's extra_float_digits may make the server round as it prints.
+        value =
+            "CASE WHEN %1$s::text::%2$s <> %1$s THEN '{}' ELSE to_json(%3$s) END"
+                .formatted(column.quoted(), column.typeName(), value);
       }
-      list.add(cast + " AS " + Sql.quote(field.name()));
+      list.add(value + " AS " + Sql.quote(field.name()));
     }
     return list.toString();
+  }
+
+  /** A text column takes any field, and keeps digits that the server's own types would drop. */
+  private static String fromText(Column column, RowSchema.Type wanted) {
+    String text = column.quoted() + "::text";
+    return switch (wanted.name()) {
+      case BOOLEAN -> text + "::boolean";
+      case INT, LONG -> whole(text + "::numeric");
+      case FLOAT, DOUBLE ->
+          "CASE WHEN %1$s ~ '^-?(NaN|Inf)' THEN to_json(%1$s) ELSE %1$s::json END".formatted(text);
+      case DECIMAL, LIST, MAP, ROW, JSON -> text + "::json";
+      case TIMESTAMP, INSTANT ->
+          "regexp_replace(%s, '(T[0-9]{2}:[0-9]{2})(Z?)$', E'\\\\1:00\\\\2')".formatted(text);
+      // The cast drops padding, and so all of a character that is a space.
+      case STRING -> column.type().equals("character(1)") ? "rpad(" + text + ", 1)" : text;
+      case BYTES -> select(column, wanted);
+      case UUID, DATE, TIME -> text;
+    };
+  }
+
+  private static String fromOwnType(Column column, RowSchema.Type wanted) {
+    String name = column.quoted();
+    if (column.typeName().equals("_bytea")) {
+      return "CASE WHEN %1$s IS NOT NULL THEN ARRAY(SELECT translate(encode(reprise_item, 'base64'), E'\\n', '') FROM unnest(%1$s) reprise_item) END"
+          .formatted(name);
+    }
+    boolean floats = column.typeName().startsWith("float");
+    // A direct cast keeps only 6 or 15 of a float's digits.
+    String number = name + (floats ? "::text::numeric" : "::numeric");
+    return switch (wanted.name()) {
+      case INT, LONG -> column.isInteger() ? name : whole(number);
+      case DECIMAL -> number;
+      case FLOAT, DOUBLE -> floats ? name : number;
+      case DATE -> name + "::date";
+      case BOOLEAN, LIST, MAP, ROW, JSON -> name;
+      case STRING, BYTES, UUID, TIME, TIMESTAMP, INSTANT -> select(column, wanted);
+    };
+  }
+
+  /** Drops a fraction only if it is nothing but zeros. */
+  private static String whole(String number) {
+    return "CASE WHEN %1$s = trunc(%1$s) THEN trunc(%1$s) ELSE %1$s END".formatted(number);
   }
 
   private String answerWith(Column column, RowSchema.Type wanted) {
