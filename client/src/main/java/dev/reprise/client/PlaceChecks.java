@@ -111,12 +111,7 @@ final class PlaceChecks {
 
   /** A relative goes on trying to put a place back even once it has been cancelled. */
   private void checkNoRewindWaits() throws IOException {
-    List<OutputPlaces> others =
-        new ArrayList<>(OutputPlaces.ofRelatives(store, job.inputs(), history));
-    if (forks) {
-      others.add(own);
-    }
-    for (OutputPlaces relative : others) {
+    for (OutputPlaces relative : otherWriters()) {
       History its = relative.history();
       if (OutputPlaces.awaitsRewind(its)
           && client.status(relative.pipeline()).published()
@@ -208,13 +203,12 @@ final class PlaceChecks {
   }
 
   /** Finds the places that must be put back, and refuses the command if any can't be. */
-  void checkTables(TableRewind tables, TableChoice tableChoice, Version next) throws IOException {
+  void checkTables(TableRewind tables, Version next) throws IOException {
     Submission submission = next.submission();
     Plan plan = next.plan();
     Predicate<String> shared =
         output -> own.mayInclude(requireNonNull(submission.outputs().get(output)));
     boolean waits = RestoreCheck.whyWaiting(client, store, history, _ -> false) != null;
-    boolean atRest = waits || (history.ended() && history.published() == history.lastEpoch());
     boolean mayBeAhead =
         waits
             || !upgrade.carriesOn()
@@ -231,32 +225,78 @@ final class PlaceChecks {
                 .formatted(name));
       }
       return;
-    } else if (forks
-        && !atRest
-        && change.republish()
-        && tableChoice.mode() == TableChoice.Mode.REWIND
-        && submission.outputs().keySet().stream().anyMatch(shared)) {
-      throw new IllegalArgumentException(
-          "a place can't be put back while %s may write there; cancel that pipeline first"
-              .formatted(own.pipeline()));
     }
     List<String> changedByAFork =
-        !forks || !atRest
+        !forks
             ? List.of()
             : PlaceSurvey.ofConnectors(client::marks, store, history, submission.outputs()).stream()
                 .filter(it -> !it.ofOtherForks(upgrade.current.submission()).isEmpty())
                 .map(it -> it.place().output())
                 .toList();
+    Map<String, String> unsettled = unsettledPlaces(submission, waits);
+    boolean parentRuns = forks && !waits && !history.ended();
     List<String> objections =
         tables.check(
             submission,
             plan,
             shared
-                .and(_ -> change.republish() && mayBeAhead && (!forks || atRest))
-                .or(changedByAFork::contains),
-            forks && atRest ? Search.of(change.republish()) : Search.NOWHERE);
+                .and(_ -> change.republish() && mayBeAhead)
+                .or(changedByAFork::contains)
+                .or(unsettled::containsKey),
+            forks && !parentRuns ? Search.of(change.republish()) : Search.NOWHERE);
+    for (String output : tables.owed()) {
+      if (parentRuns && shared.test(output)) {
+        throw new IllegalArgumentException(
+            "a place can't be put back while %s may write there; cancel that pipeline first, or add --tables keep to go on with rows that may be wrong"
+                .formatted(own.pipeline()));
+      } else if (unsettled.containsKey(output)) {
+        throw new IllegalArgumentException(unsettled.get(output));
+      }
+    }
     if (!objections.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n  ", objections));
     }
+  }
+
+  /**
+   * By output, the refusal for a place to which an ended pipeline of the family has yet to publish.
+   * Its leader keeps trying, so its rows could land on newer ones.
+   */
+  private Map<String, String> unsettledPlaces(Submission next, boolean waits) throws IOException {
+    Map<String, String> refusals = new TreeMap<>();
+    for (OutputPlaces relative : otherWriters()) {
+      History its = relative.history();
+      if (!its.ended() || its.published() == its.lastEpoch() || (waits && relative.equals(own))) {
+        continue;
+      }
+      // The leader knows of a publication before the manifest does.
+      long published = client.status(relative.pipeline()).published();
+      for (PlaceSurvey.Place ahead : PlaceSurvey.placesAhead(its)) {
+        long done = Math.max(published, its.published(ahead.output()));
+        if (its.epochs().stream().noneMatch(it -> it.number() > done && it.sizes().outputBytes() > 0)) {
+          continue;
+        }
+        next.outputs()
+            .forEach((output, url) -> {
+              if (OutputPlaces.locate(url).mayBe(OutputPlaces.locate(ahead.url()))) {
+                refusals.put(
+                    output,
+                    "%s has yet to publish all that it committed, so the place of '%s' can't be put back. Wait until it has, as `reprise status %1$s` shows, or send its output to a folder with `reprise upgrade %1$s --out %3$s=URL --redirect %3$s`"
+                        .formatted(relative.pipeline(), output, ahead.output()));
+              }
+            });
+      }
+    }
+    return refusals;
+  }
+
+  /** The relatives of the version that is to go on, among which is a fork's parent. */
+  private List<OutputPlaces> otherWriters() throws IOException {
+    List<OutputPlaces> others =
+        new ArrayList<>(OutputPlaces.ofRelatives(store, job.inputs(), history));
+    if (forks) {
+      others.add(own);
+    }
+    return others;
   }
 }

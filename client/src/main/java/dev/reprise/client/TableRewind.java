@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -69,6 +70,9 @@ final class TableRewind {
 
   /** The outputs whose places may hold rows that were sent at least once, under any key. */
   private final Set<String> doubted = new HashSet<>();
+
+  /** The outputs whose places are to be put back, whether or not they can be. */
+  private final Set<String> owed = new TreeSet<>();
 
   private @Nullable UnmarkedWriters writers;
 
@@ -144,6 +148,7 @@ final class TableRewind {
                   .formatted(output, Gate.AMENDMENTS.level()));
         } else if (answer.keyed() && (asked || answer.keys() > 0)) {
           checked.add(call);
+          owed.add(output);
           if (answer.keys() > 0 || (repeats.test(output) && awaitsLaterRows(output))) {
             undone.add(place.getValue());
           }
@@ -152,6 +157,7 @@ final class TableRewind {
         throw e;
       } catch (IOException e) {
         undone.add(place.getValue());
+        owed.add(output);
         objections.add(
             "The output '%s' %scan't be put back as it was after epoch %d: %s. --tables-from BACKUP takes its rows from a backup that was made by then, and --tables keep goes on with rows that may be wrong."
                 .formatted(
@@ -241,6 +247,10 @@ final class TableRewind {
     long there = Math.max(epoch, history.published(output));
     return history.epochs().stream()
         .anyMatch(it -> it.number() > there && it.sizes().outputBytes() > 0);
+  }
+
+  Set<String> owed() {
+    return owed;
   }
 
   boolean isNeeded() {

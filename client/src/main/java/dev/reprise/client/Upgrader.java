@@ -147,7 +147,7 @@ final class Upgrader {
       state.checkZones();
       state.checkMeanings();
       if (upgrade.goesBack) {
-        places.checkTables(tables, tableChoice, next);
+        places.checkTables(tables, next);
       }
       if (ofOutcome != null) {
         var entry = new Entry.Upgraded(upgrade.id, next.submission(), next.plan());
