@@ -92,7 +92,7 @@ public final class Backup {
           renewer.scheduleWithFixedDelay(
               renewal, RENEWAL.toSeconds(), RENEWAL.toSeconds(), TimeUnit.SECONDS);
       History before = new Manifest(store, name).read();
-      var tables = new TableBackup(client, target, before);
+      var tables = new TableBackup(client, store, target, before);
       // The places of one that waits may have a lost history's rows.
       if (AwaitedRestore.reason(before, StoreHome.of(store), Footprint.reported(store, name))
           == null) {

@@ -1,5 +1,10 @@
 package dev.reprise.client;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.Location;
+import dev.reprise.store.manifest.Ancestry;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.rewind.SavedTable;
@@ -28,14 +33,16 @@ final class TableBackup {
   private record Read(long after, String others, List<StoredObject> objects) {}
 
   private final ClusterClient client;
+  private final Store store;
   private final Store target;
   private final History before;
   private final Submission submission;
   private final Map<String, Read> reads = new TreeMap<>();
 
   /** The pipeline's epochs must be held, from this history on. */
-  TableBackup(ClusterClient client, Store target, History before) {
+  TableBackup(ClusterClient client, Store store, Store target, History before) {
     this.client = client;
+    this.store = store;
     this.target = target;
     this.before = before;
     submission = before.version().submission();
@@ -49,10 +56,14 @@ final class TableBackup {
             if (TableCall.mayBeKeyed(before.version().plan(), output, url)) {
               List<StoredObject> objects = new ArrayList<>();
               // The leader knows of a publication before the manifest does.
-              long after =
-                  Math.max(before.published(output), client.status(submission.name()).published());
-              TableCall.Answer answer = store(TableCall.Action.READ, output, after, 0, objects);
-              if (answer.keyed()) {
+              PipelineStatus status = client.status(submission.name());
+              long published = Math.max(before.published(output), status.published());
+              TableCall.Answer answer = store(TableCall.Action.READ, output, published, 0, objects);
+              if (answer.keyed() && answer.after() == null && status.problem() != null) {
+                throw new IOException(
+                    "the pipeline has a problem, and nodes of an earlier release can't show that the place is whole");
+              } else if (answer.keyed()) {
+                long after = requireNonNullElse(answer.after(), published);
                 reads.put(output, new Read(after, answer.others(), objects));
               }
             }
@@ -74,12 +85,12 @@ final class TableBackup {
         }
         if (copied.amendments().entrySet().stream()
             .anyMatch(
-                it -> it.getKey() > read.after && it.getValue().rewinds().containsKey(output))) {
-          throw new IOException("it had yet to be put back, and may have rows that are undone");
+                it -> it.getKey() > read.after && it.getValue().anchors(output))) {
+          throw new IOException("it had yet to be put back or taken over, and may have other rows");
         }
         List<StoredObject> later = new ArrayList<>();
         store(TableCall.Action.LIST_LATER, output, read.after, epoch, later);
-        new SavedTable(
+        var copy = new SavedTable(
                 uniqueName,
                 epoch,
                 commitMillis,
@@ -87,12 +98,42 @@ final class TableBackup {
                 before.version().plan().rowsOf(output),
                 read.others,
                 read.objects,
-                later)
-            .list(target, submission.name(), output);
+                later);
+        String relative = copy.laterRelative(copied);
+        relative = relative != null ? relative : unmarkedRelative(copied, copy, output);
+        if (relative != null) {
+          throw new IOException(
+              "%s may have written there since epoch %d".formatted(relative, epoch));
+        }
+        copy.list(target, submission.name(), output);
       } catch (IOException e) {
         warn(output, e);
       }
     });
+  }
+
+  /** A relative that may have sent rows at least once after the copy's epoch, or null. */
+  private @Nullable String unmarkedRelative(History copied, SavedTable copy, String output)
+      throws IOException {
+    Location place = OutputPlaces.locate(copy.url());
+    for (OutputPlaces relative : OutputPlaces.ofRelatives(store, submission.inputs(), copied)) {
+      History its = relative.history();
+      if (UnmarkedWriters.atOnce(its).stream().anyMatch(place::mayBe)
+          && its.epochs().stream().anyMatch(it -> it.commitMillis() > copy.commitMillis())) {
+        return relative.pipeline();
+      }
+    }
+    List<String> forgotten =
+        copied.ended() || copied.stopped()
+            ? UnmarkedWriters.of(store, copied).forgotten()
+            : List.of();
+    for (String fork : forgotten) {
+      if (!Ancestry.leadsTo(fork, submission)) {
+        var found = store(TableCall.Action.FIND_UNMARKED, output, 0, 0, new ArrayList<>());
+        return found.others().isEmpty() ? null : fork;
+      }
+    }
+    return null;
   }
 
   private TableCall.Answer store(

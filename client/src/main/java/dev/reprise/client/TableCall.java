@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.rewind.KeyValue;
 import dev.reprise.connect.rewind.OldRewind;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pipeline the one whose records the place holds
  * @param submission that of the version or the fork which is to write there, for its code and URL
- * @param after for {@link Action#LIST_LATER}, the epoch after which to begin
+ * @param after for {@link Action#LIST_LATER}, the epoch after which to begin; for {@link Action#READ}, the last that has been published
  * @param terms for {@link Action#COMPARE} and {@link Action#LIST_CHANGES}
  * @param old for {@link Action#SHUT_OUT}
  */
@@ -67,14 +68,15 @@ public record TableCall(
    * What a node found.
    *
    * @param keyed whether the output's records replace one another. If not, nothing was done
-   * @param others as {@code KeyedPlace.read} gives it
+   * @param others as {@code KeyedPlace.copy} gives it
    * @param keys how many differed from what they were
    * @param positions for {@link Action#LIST_CHANGES}, the epochs on which the changes build
+   * @param after for {@link Action#READ}, the last epoch that the place surely had. A node of release 0.7.0 or earlier does not ask it
    */
   public record Answer(
-      boolean keyed, String others, long keys, @Nullable List<Amendment.Prerequisite> positions) {
+      boolean keyed, String others, long keys, @Nullable List<Amendment.Prerequisite> positions, @Nullable Long after) {
     public static Answer of(boolean keyed, String others) {
-      return new Answer(keyed, others, 0, null);
+      return new Answer(keyed, others, 0, null, null);
     }
   }
 
@@ -119,6 +121,9 @@ public record TableCall(
     if (able.isEmpty()) {
       throw new IOException("that needs a node of this release");
     }
+    // During a roll, the newer nodes read a place more exactly.
+    List<Member> newest = FamilyCall.ableNodes(client.overview(), FeatureLevel.Supported.BY_THIS_RELEASE.newest());
+    able = newest.isEmpty() ? able : newest;
     Member node = able.get(ThreadLocalRandom.current().nextInt(able.size()));
     try (var reply = new DataInputStream(client.query(node, Surveys.query(MARK, this)))) {
       values.apply(reply);

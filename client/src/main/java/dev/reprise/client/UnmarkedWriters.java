@@ -90,7 +90,7 @@ record UnmarkedWriters(
         && origin.epochs().stream().limit(1).anyMatch(it -> fork.endMillis() < it.startMillis());
   }
 
-  private static List<Location> atOnce(History history) {
+  static List<Location> atOnce(History history) {
     return history.versions().stream()
         .flatMap(it -> it.submission().outputs().values().stream())
         .filter(it -> OutputUrl.parse(it).atOnce())

@@ -74,7 +74,10 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
     var place =
         new KeyedPlace(store, history.version().submission(), call.output(), readable, call.rows());
     return switch (call.action()) {
-      case READ -> TableCall.Answer.of(true, place.read(values));
+      case READ -> {
+        KeyedPlace.Copy copy = place.copy(history, url, call.after(), values);
+        yield new TableCall.Answer(true, copy.others(), 0, null, copy.after());
+      }
       case LIST_LATER -> {
         new PublishedValues(store, history, url, call.rows(), sink)
             .between(call.after(), call.epoch(), values);
@@ -83,7 +86,7 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
       case COMPARE -> {
         var found =
             place.changesTo(history, call.epoch(), url, requireNonNull(call.terms()), _ -> {});
-        yield new TableCall.Answer(true, "", found.isNew() ? 0 : found.keys(), null);
+        yield new TableCall.Answer(true, "", found.isNew() ? 0 : found.keys(), null, null);
       }
       case LIST_CHANGES -> {
         var positions =
@@ -91,7 +94,7 @@ record TableService(Store store, Endpoints endpoints, TableCall call) {
                 .read(sink, history.version().submission());
         var found =
             place.changesTo(history, call.epoch(), url, requireNonNull(call.terms()), values);
-        yield new TableCall.Answer(true, "", found.isNew() ? 0 : found.keys(), positions);
+        yield new TableCall.Answer(true, "", found.isNew() ? 0 : found.keys(), positions, null);
       }
       case REWIND, SHUT_OUT, FIND_UNMARKED ->
           throw new IOException(

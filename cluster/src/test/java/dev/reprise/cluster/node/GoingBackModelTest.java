@@ -16,6 +16,7 @@ import dev.reprise.client.Upgrade;
 import dev.reprise.cluster.keyed.Upserting;
 import dev.reprise.protocol.net.Secret;
 import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.FileTrees;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.backup.StoreCopy;
 import dev.reprise.store.manifest.Gate;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -108,6 +111,143 @@ class GoingBackModelTest {
       settle();
     }
     lose(random.nextBoolean() ? commits : random.nextInt(commits));
+  }
+
+  /** Backups are taken at bad moments too, and a command that is given one may only refuse. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noMishapLeavesOtherRowsThanTheSurvivingHistoryWrote(long seed) throws Exception {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    submit("");
+    List<Mishap> mishaps = new ArrayList<>(List.of(Mishap.values()));
+    Collections.shuffle(mishaps, random);
+    for (Mishap mishap : mishaps) {
+      suffer(mishap);
+      settle();
+      arrive();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneMishapLeavesTheRowsThatTheSurvivingHistoryWrote(Mishap mishap) throws Exception {
+    random = new Random(1);
+    submit("");
+    suffer(mishap);
+    settle();
+  }
+
+  private enum Mishap {
+    BACKUP_OF_A_LATE_REPLICA,
+    BACKUP_AFTER_A_FORK,
+    BACKUP_AFTER_AN_AT_LEAST_ONCE_FORK,
+    STUCK_PARENT,
+    STUCK_SIBLING,
+    STOPPED_PARENT,
+    UNREADABLE_ROW
+  }
+
+  private void suffer(Mishap mishap) throws Exception {
+    client.stop(pipeline);
+    save();
+    Saved good = saved.getLast();
+    String parent = pipeline;
+    switch (mishap) {
+      case BACKUP_OF_A_LATE_REPLICA -> {
+        int commits = table.commits().size();
+        client.resume(parent);
+        arrive();
+        client.stop(parent);
+        Path whole = Restores.copy(table.folder(), dir.resolve("whole" + names++));
+        truncate(commits);
+        save();
+        FileTrees.delete(table.folder());
+        Restores.copy(whole, table.folder());
+        Saved late = saved.getLast();
+        client.resume(parent);
+        send(List.of(new Upserting.Row(-input.size(), unskipped())));
+        settle();
+        // With this option, going back compares every key.
+        client.upgrade(parent, excusing("lost-until=1", 0));
+        ranWith.removeLast();
+        forkWithEither(late, good);
+      }
+      case BACKUP_AFTER_A_FORK, BACKUP_AFTER_AN_AT_LEAST_ONCE_FORK -> {
+        String options = mishap == Mishap.BACKUP_AFTER_A_FORK ? "" : AT_LEAST_ONCE;
+        fork(change(0, true, Map.of("out", "table://" + table.folder() + options)), KEEP);
+        arrive();
+        client.cancel(pipeline);
+        pipeline = parent;
+        ranWith.subList(good.ranWith.size(), ranWith.size()).clear();
+        save();
+        forkWithEither(saved.getLast(), good);
+      }
+      case STUCK_PARENT, STUCK_SIBLING -> {
+        if (mishap == Mishap.STUCK_PARENT) {
+          client.resume(parent);
+          arrive();
+        } else {
+          fork(change(0, true), KEEP);
+        }
+        String stuck = pipeline;
+        Path lock = Files.createFile(table.folder().resolve("locked"));
+        send(List.of(new Upserting.Row(-input.size(), unskipped())));
+        eventually(() -> history().sourceRecords() == input.size());
+        Thread.startVirtualThread(new FutureTask<>(() -> client.cancel(stuck)));
+        eventually(() -> history().ended());
+        refuseToFork(parent, good, stuck + " has yet to ");
+        Files.delete(lock);
+        eventually(this::isPublished);
+        pipeline = parent;
+        forkBackTo(good);
+      }
+      case STOPPED_PARENT -> {
+        client.resume(parent);
+        arrive();
+        client.stop(parent);
+        refuseToFork(parent, good, "while " + parent + " may write there");
+        forkBackTo(good);
+      }
+      case UNREADABLE_ROW -> {
+        client.resume(parent);
+        arrive();
+        client.stop(parent);
+        for (long key : List.of(input.getFirst().k(), input.getLast().k())) {
+          write(key, "{\"k\":%d,\"v\":\"00:01:30\"}".formatted(key));
+        }
+        forkBackTo(good);
+      }
+    }
+  }
+
+  private void refuseToFork(String parent, Saved to, String why) {
+    var tables = new TableChoice(TableChoice.Mode.SAFE, to.path.toString());
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork(parent, "refused", change(to.epoch, true), false, tables))
+        .withMessageContaining(why);
+  }
+
+  private void forkBackTo(Saved to) throws Exception {
+    ranWith.subList(to.ranWith.size(), ranWith.size()).clear();
+    skips = random.nextInt(2, 6);
+    fork(change(to.epoch, true), rewindFrom(to));
+  }
+
+  /** Forks from the doubtful backup's epoch, with code that at first overwrites no row. */
+  private void forkWithEither(Saved doubtful, Saved good) throws Exception {
+    String parent = pipeline;
+    skips = 1;
+    Upgrade change = change(doubtful.epoch, true, Map.of("out", "table://" + table.folder()));
+    try {
+      fork(change, rewindFrom(doubtful));
+    } catch (IllegalArgumentException e) {
+      assertThat(e).hasMessageContaining("can't be put back");
+      pipeline = parent;
+      fork(change, rewindFrom(good));
+    }
+    settle();
+    skips = random.nextInt(2, 6);
+    client.upgrade(pipeline, change(0, false));
   }
 
   /** Nothing puts the table back here, so the fork builds on all that came before its epoch. */
@@ -417,9 +557,12 @@ class GoingBackModelTest {
   }
 
   private void sendUncommitted() throws IOException {
-    byte[] key = "{\"k\":-1}".getBytes(UTF_8);
-    byte[] value = json(new Upserting.Row(-1, 1)).getBytes(UTF_8);
-    table.writer().accept("", new Message(key, value, List.of(), Message.NO_TIMESTAMP));
+    write(-1, json(new Upserting.Row(-1, 1)));
+  }
+
+  private void write(long k, String row) throws IOException {
+    byte[] key = "{\"k\":%d}".formatted(k).getBytes(UTF_8);
+    table.writer().accept("", new Message(key, row.getBytes(UTF_8), List.of(), Message.NO_TIMESTAMP));
   }
 
   private void forget(String name) throws IOException {

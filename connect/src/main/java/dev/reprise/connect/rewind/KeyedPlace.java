@@ -47,6 +47,8 @@ public final class KeyedPlace {
 
   private boolean changedByAFork;
 
+  private long lastMarked;
+
   private ReadableSink.@Nullable Stakes stakes;
 
   /** {@code submission} is that of the pipeline whose records the place holds. */
@@ -64,16 +66,37 @@ public final class KeyedPlace {
   }
 
   /**
-   * Gives what it holds. Returns a text that changes as others write there, and is empty if none
-   * has.
+   * What a place was found to have as it was copied.
+   *
+   * @param after the last epoch that it surely had
+   * @param others a text that changes as others write there, and is empty if none has
    */
-  public String read(KeyValue.Taker taker) throws IOException {
-    return read(taker, null);
+  public record Copy(long after, String others) {}
+
+  /**
+   * Gives what it holds. It throws an {@link IllegalArgumentException} that says why, if that is
+   * not all that has been published there, or could not be written again.
+   *
+   * @param published the last epoch that the leader has published, for a place that can't say
+   */
+  public Copy copy(History history, String url, long published, KeyValue.Taker taker)
+      throws IOException {
+    boolean knows = sink instanceof BatchSink && !OutputUrl.parse(url).atOnce();
+    long before = knows ? lastEpoch(history, url) : 0;
+    String others = read(new Reading(taker, true), null);
+    long has = knows ? Math.min(before, lastEpoch(history, url)) : lastMarked;
+    long confirmed = history.deliveries().of(output).epochAt(url);
+    // A broker may forget a mark, and records that are sent at once leave none.
+    if (has < confirmed && (knows || (has > 0 && !OutputUrl.parse(url).atOnce()))) {
+      throw new IllegalArgumentException(
+          "it lacks epoch %d, which it had confirmed".formatted(confirmed));
+    }
+    return new Copy(knows ? Math.max(has, history.published(output)) : published, others);
   }
 
   /** An ancestor's mark is of this pipeline's past only if its copy of the place had that mark. */
-  private String read(KeyValue.Taker taker, @Nullable SavedTable copy) throws IOException {
-    stakes = sink.readAll(StagedRows.schemaOf(rows), new Reading(taker));
+  private String read(Reading reading, @Nullable SavedTable copy) throws IOException {
+    stakes = sink.readAll(StagedRows.schemaOf(rows), reading);
     String family = Ancestry.familyOf(store, submission);
     Set<String> others = new TreeSet<>(List.of(stakes.outsiders()));
     for (String mark : stakes.marks()) {
@@ -85,7 +108,9 @@ public final class KeyedPlace {
                   || !submission.outputs().containsKey(stamp.output()));
       changedByAFork |=
           stamp.family().equals(family) && Ancestry.isOfAnotherFork(stamp, submission);
-      if (stamp.hasOutput() && !own) {
+      if (stamp.hasOutput() && own) {
+        lastMarked = Math.max(lastMarked, stamp.epoch());
+      } else if (stamp.hasOutput()) {
         others.add(mark);
         changedByAFork |=
             stamp.family().equals(family) && copy != null && !copy.others().contains(mark);
@@ -97,7 +122,7 @@ public final class KeyedPlace {
   /** Whether anything but an exactly-once output may have written there. It reads the place. */
   public boolean mayHaveOutsiders() throws IOException {
     return hidesWriters()
-        || !sink.readAll(StagedRows.schemaOf(rows), new Reading(_ -> {})).outsiders().isEmpty();
+        || !sink.readAll(StagedRows.schemaOf(rows), new Reading(_ -> {}, false)).outsiders().isEmpty();
   }
 
   public static boolean sendsAtLeastOnce(Sink sink) throws IOException {
@@ -115,11 +140,14 @@ public final class KeyedPlace {
 
   private final class Reading implements ReadableSink.Holdings {
     private final KeyValue.Taker taker;
+    private final boolean mustFit;
     private final Map<RowSchema, RowLines> printers = new HashMap<>();
     private final @Nullable StagedRows staged = rows == null ? null : new StagedRows(rows);
 
-    Reading(KeyValue.Taker taker) {
+    /** Unless rows must fit, one that does not keeps its JSON, which equals no staged value. */
+    Reading(KeyValue.Taker taker, boolean mustFit) {
       this.taker = taker;
+      this.mustFit = mustFit;
     }
 
     @Override
@@ -148,10 +176,21 @@ public final class KeyedPlace {
 
     private void take(@Nullable String id, byte[] json) throws IOException {
       try {
-        taker.take(
-            new KeyValue(requireNonNullElse(id, ""), requireNonNull(staged).messageOf(json)));
+        taker.take(new KeyValue(requireNonNullElse(id, ""), messageOf(json)));
       } catch (BadLine e) {
         throw unfit(e);
+      }
+    }
+
+    private Message messageOf(byte[] json) {
+      try {
+        return requireNonNull(staged).messageOf(json);
+      } catch (BadLine e) {
+        if (mustFit) {
+          throw e;
+        }
+        return new Message(
+            requireNonNull(staged).keyOf(json), json, List.of(), Message.NO_TIMESTAMP);
       }
     }
   }
@@ -204,11 +243,13 @@ public final class KeyedPlace {
         .anyMatch(it -> OutputUrl.parse(it).lostUntil() > 0)) {
       return true;
     }
-    String publisher =
-        Destination.of(submission.name(), output, url, history.pedigree())
-            .publisher(submission, store);
     return sink instanceof BatchSink
-        && ConnectorSink.lastEpoch(sink, publisher) < history.deliveries().of(output).epochAt(url);
+        && lastEpoch(history, url) < history.deliveries().of(output).epochAt(url);
+  }
+
+  private long lastEpoch(History history, String url) throws IOException {
+    var to = Destination.of(submission.name(), output, url, history.pedigree());
+    return ConnectorSink.lastEpoch(sink, to.publisher(submission, store));
   }
 
   private void compare(
@@ -233,7 +274,7 @@ public final class KeyedPlace {
       }
       // A connector need not tell one at-least-once pipeline's rows from another's.
       boolean alone =
-          read(sides.held()::add, copy).equals(copy == null ? "" : copy.others())
+          read(new Reading(sides.held()::add, false), copy).equals(copy == null ? "" : copy.others())
               && !OutputUrl.parse(url).atOnce()
               && (terms.undoneUntil() > 0 || !hidesWriters());
       ReadableSink.Stakes found = requireNonNull(stakes);

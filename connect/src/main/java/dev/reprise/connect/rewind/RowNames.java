@@ -1,5 +1,6 @@
 package dev.reprise.connect.rewind;
 
+import dev.reprise.data.json.BadLine;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Sink;
@@ -47,7 +48,7 @@ final class RowNames implements TableDifference.Namer {
   private void ask(List<KeyValue> batch, boolean held, Named taker) throws IOException {
     List<TableRow> rows = new ArrayList<>();
     for (KeyValue value : batch) {
-      TableRow row = staged.read(value.id(), value.message());
+      TableRow row = read(value, held);
       rows.add(
           held ? new TableRow(TableRow.Change.INSERT, row.id(), row.key(), row.values()) : row);
     }
@@ -56,5 +57,17 @@ final class RowNames implements TableDifference.Namer {
       taker.take(batch.get(i), names.get(i));
     }
     batch.clear();
+  }
+
+  /** A held row that does not fit the output's columns is named by its key alone. */
+  private TableRow read(KeyValue value, boolean held) {
+    try {
+      return staged.read(value.id(), value.message());
+    } catch (BadLine e) {
+      if (!held) {
+        throw e;
+      }
+      return staged.read(value.id(), value.deletion().message());
+    }
   }
 }

@@ -1,5 +1,11 @@
 package dev.reprise.connect.rewind;
 
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.Stamp;
+import dev.reprise.store.manifest.Submission;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.store.Checked;
@@ -30,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pipeline its unique name
  * @param commitMillis the epoch's, which tells it from that of another history; 0 for epoch 0
- * @param others as {@link KeyedPlace#read} gave it
+ * @param others as {@link KeyedPlace#copy} gave it
  * @param copied what was read from the place, as {@link KeyValue}s
  * @param later what the pipeline committed from just before that read until the epoch
  */
@@ -45,6 +51,12 @@ public record SavedTable(
     List<StoredObject> later) {
   private static final int OBJECT_BYTES = 4 << 20;
 
+  /** How each mark begins among {@code others}. */
+  private static final String MARK = "{\"family\":";
+
+  private static final ObjectReader MARKS =
+      Json.MAPPER.readerFor(Stamp.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
   private static String index(String pipeline, String output) {
     return Layout.tables(pipeline) + "index-" + UUID.nameUUIDFromBytes(output.getBytes(UTF_8));
   }
@@ -55,15 +67,38 @@ public record SavedTable(
   public static Optional<SavedTable> in(
       Store store, History history, String uniqueName, String output) throws IOException {
     String name = index(history.version().submission().name(), output);
+    SavedTable copy;
     try {
-      return Optional.of(VersionedJson.open(name, store.read(name), SavedTable.class))
-          .filter(it ->
-              it.pipeline.equals(uniqueName)
-                  && it.commitMillis
-                      == history.epoch(it.epoch).map(Epoch::commitMillis).orElse(0L));
+      copy = VersionedJson.open(name, store.read(name), SavedTable.class);
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
+    // Release 0.7.0 and earlier kept copies with a relative's rows.
+    return copy.pipeline.equals(uniqueName)
+            && copy.commitMillis == history.epoch(copy.epoch).map(Epoch::commitMillis).orElse(0L)
+            && copy.laterRelative(history) == null
+        ? Optional.of(copy)
+        : Optional.empty();
+  }
+
+  /**
+   * A relative whose mark shows that it wrote to the place after the copy's epoch, or null. No
+   * clock is needed for the last epoch of a pipeline that has ended.
+   */
+  public @Nullable String laterRelative(History history) throws IOException {
+    Submission own = history.version().submission();
+    String family = own.ancestry() == null ? pipeline : own.ancestry().family();
+    boolean last = history.ended() && epoch == history.lastEpoch();
+    for (int at = others.indexOf(MARK); at >= 0; at = others.indexOf(MARK, at + 1)) {
+      Stamp mark = MARKS.readValue(others.substring(at));
+      if (mark.family().equals(family)
+          && !mark.pipeline().equals(own.name())
+          && (mark.committedMillis() > commitMillis
+              || (last && Ancestry.isOfAnotherFork(mark, own)))) {
+        return mark.pipeline();
+      }
+    }
+    return null;
   }
 
   /** Stores values, up to their end. */

@@ -106,7 +106,12 @@ public final class StagedRows {
 
   /** The message that is staged for a row with a key, however its JSON is spelt. */
   public Message messageOf(byte[] json) {
-    return new Message(respelt(keys, json), respelt(all, json), List.of(), Message.NO_TIMESTAMP);
+    return new Message(keyOf(json), respelt(all, json), List.of(), Message.NO_TIMESTAMP);
+  }
+
+  /** The key that is staged for a row, whose other columns need not fit. */
+  public byte[] keyOf(byte[] json) {
+    return respelt(keys, json);
   }
 
   private byte[] respelt(Columns columns, byte[] json) {
