@@ -1,6 +1,6 @@
 # A deleted hidden copy passed for a file that was shown, if a reader was busy
 
-**Found by** the fixer of [destroyed-copy-passes-for-moved](destroyed-copy-passes-for-moved.md), a model, as what that fix left. **It is open on S3 without versioning, and for one instant in a directory.** The receipt that is described here stopped outputs after plain kills, and [became a note before the rename](kill-as-files-appear-stops-the-output.md).
+**Found by** the fixer of [destroyed-copy-passes-for-moved](destroyed-copy-passes-for-moved.md), a model, as what that fix left. **It is open for one instant in a directory. On S3, [the file is now kept](aborted-upload-is-lost-behind-a-reader.md).** The receipt that is described here stopped outputs after plain kills, and [became a note before the rename](kill-as-files-appear-stops-the-output.md).
 
 **How it showed.** The leader died between an epoch's mark and its rename. One hidden copy was deleted, and a reader took an earlier file. The next leader went on, and the copy's records were lost.
 

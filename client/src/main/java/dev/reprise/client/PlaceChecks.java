@@ -273,7 +273,8 @@ final class PlaceChecks {
       long published = client.status(relative.pipeline()).published();
       for (PlaceSurvey.Place ahead : PlaceSurvey.placesAhead(its)) {
         long done = Math.max(published, its.published(ahead.output()));
-        if (its.epochs().stream().noneMatch(it -> it.number() > done && it.sizes().outputBytes() > 0)) {
+        if (its.epochs().stream()
+            .noneMatch(it -> it.number() > done && it.sizes().outputBytes() > 0)) {
           continue;
         }
         next.outputs()

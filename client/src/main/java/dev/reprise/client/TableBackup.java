@@ -1,15 +1,14 @@
 package dev.reprise.client;
 
-import static java.util.Objects.requireNonNullElse;
-import dev.reprise.protocol.PipelineStatus;
-import dev.reprise.store.Location;
-import dev.reprise.store.manifest.Ancestry;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.connect.rewind.SavedTable;
+import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.Location;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +61,8 @@ final class TableBackup {
               TableCall.Answer answer = store(TableCall.Action.READ, output, published, 0, objects);
               if (answer.keyed() && answer.after() == null && status.problem() != null) {
                 throw new IOException(
-                    "the pipeline has a problem, and nodes of an earlier release can't show that the place is whole");
+                    "the pipeline has a problem, and nodes of an earlier release can't show that"
+                        + " the place is whole");
               } else if (answer.keyed()) {
                 long after = requireNonNullElse(answer.after(), published);
                 reads.put(output, new Read(after, answer.others(), objects));
@@ -84,13 +85,13 @@ final class TableBackup {
           throw new IOException("its URL changed meanwhile");
         }
         if (copied.amendments().entrySet().stream()
-            .anyMatch(
-                it -> it.getKey() > read.after && it.getValue().anchors(output))) {
+            .anyMatch(it -> it.getKey() > read.after && it.getValue().anchors(output))) {
           throw new IOException("it had yet to be put back or taken over, and may have other rows");
         }
         List<StoredObject> later = new ArrayList<>();
         store(TableCall.Action.LIST_LATER, output, read.after, epoch, later);
-        var copy = new SavedTable(
+        var copy =
+            new SavedTable(
                 uniqueName,
                 epoch,
                 commitMillis,

@@ -1,6 +1,5 @@
 package dev.reprise.client;
 
-import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.rewind.KeyValue;
 import dev.reprise.connect.rewind.OldRewind;
@@ -11,6 +10,7 @@ import dev.reprise.protocol.access.Right;
 import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.Amendment;
+import dev.reprise.store.manifest.FeatureLevel;
 import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Plan;
@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pipeline the one whose records the place holds
  * @param submission that of the version or the fork which is to write there, for its code and URL
- * @param after for {@link Action#LIST_LATER}, the epoch after which to begin; for {@link Action#READ}, the last that has been published
+ * @param after for {@link Action#LIST_LATER}, the epoch after which to begin; for {@link
+ *     Action#READ}, the last that has been published
  * @param terms for {@link Action#COMPARE} and {@link Action#LIST_CHANGES}
  * @param old for {@link Action#SHUT_OUT}
  */
@@ -71,10 +72,15 @@ public record TableCall(
    * @param others as {@code KeyedPlace.copy} gives it
    * @param keys how many differed from what they were
    * @param positions for {@link Action#LIST_CHANGES}, the epochs on which the changes build
-   * @param after for {@link Action#READ}, the last epoch that the place surely had. A node of release 0.7.0 or earlier does not ask it
+   * @param after for {@link Action#READ}, the last epoch that the place surely had. A node of
+   *     release 0.7.0 or earlier does not ask it
    */
   public record Answer(
-      boolean keyed, String others, long keys, @Nullable List<Amendment.Prerequisite> positions, @Nullable Long after) {
+      boolean keyed,
+      String others,
+      long keys,
+      @Nullable List<Amendment.Prerequisite> positions,
+      @Nullable Long after) {
     public static Answer of(boolean keyed, String others) {
       return new Answer(keyed, others, 0, null, null);
     }
@@ -122,7 +128,8 @@ public record TableCall(
       throw new IOException("that needs a node of this release");
     }
     // During a roll, the newer nodes read a place more exactly.
-    List<Member> newest = FamilyCall.ableNodes(client.overview(), FeatureLevel.Supported.BY_THIS_RELEASE.newest());
+    List<Member> newest =
+        FamilyCall.ableNodes(client.overview(), FeatureLevel.Supported.BY_THIS_RELEASE.newest());
     able = newest.isEmpty() ? able : newest;
     Member node = able.get(ThreadLocalRandom.current().nextInt(able.size()));
     try (var reply = new DataInputStream(client.query(node, Surveys.query(MARK, this)))) {

@@ -422,6 +422,31 @@ class PublishingTest {
   }
 
   @Test
+  void aFileThatIsTakenOnTrustIsKept() throws IOException {
+    try (var folder = claimed((Deferring) newFolder())) {
+      publish(folder, 1);
+      takeFiles(folder);
+      Interruption death =
+          method -> {
+            if (method.getName().equals("redeem")) {
+              throw new IOException("died");
+            }
+          };
+      assertThatIOException().isThrownBy(() -> publish(interrupted(folder, death), 2));
+      folder.discard("p-2-copy");
+
+      publish(folder, 2);
+      publish(folder, 3);
+
+      String kept = ".reprise/p/.kept/p-2-copy.kept";
+      assertThat(folder.list(".reprise/p/.kept/", ""))
+          .map(Store.Listed::name)
+          .containsExactly(kept);
+      assertThat(folder.read(kept)).asString(UTF_8).isEqualTo("p-2-copy");
+    }
+  }
+
+  @Test
   void aLeaderThatRepeatsTheEpochBeforeKeepsWhatThatSaysOfTheReader() throws IOException {
     try (var folder = claimed(newFolder())) {
       publish(folder, 1);

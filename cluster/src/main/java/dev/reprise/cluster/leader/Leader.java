@@ -208,6 +208,7 @@ public final class Leader {
         || !pending.isEmpty()
         || now.published() < now.lastEpoch()
         || LastCursors.due(now)
+        || publisher.keptFiles.isBusy()
         || context.now() - wroteAt < RestPolicy.AFTER_MILLIS) {
       return;
     }
@@ -643,7 +644,8 @@ public final class Leader {
                 new Problem(cursors.problem(), !cursors.stuck()),
                 new Problem(now.ended() ? null : restarts.failure(), false),
                 new Problem(attempt == null ? null : attempt.delay(), true),
-                new Problem(housekeeper.problem(), false))
+                new Problem(housekeeper.problem(), false),
+                new Problem(publisher.keptFiles.question(), true))
             .filter(it -> it.text != null)
             .findFirst()
             .orElse(new Problem(null, false));

@@ -49,6 +49,7 @@ final class Publisher {
   /** A call to a sink that takes longer counts as hung, and no request waits for it. */
   private static final long HUNG_MILLIS = 120_000;
 
+  final KeptFileWatch keptFiles;
   private final Context context;
   private final RestoreGuard guard;
   private final Function<String, OutputPublisher> opener;
@@ -68,6 +69,7 @@ final class Publisher {
   Publisher(Context context, Manifest manifest, RestoreGuard guard, Runnable wake) {
     this.context = context;
     this.guard = guard;
+    keptFiles = new KeptFileWatch(context);
     opener = output -> new OutputPublisher(context, manifest, guard, output, wake);
     movedAt = context.now();
   }
@@ -246,6 +248,7 @@ final class Publisher {
       return;
     }
     advance(history);
+    keptFiles.step(history);
     boolean over = history.ended() && published == history.lastEpoch();
     List<Map<String, String>> inUse = over ? List.of() : outputsInUse(history);
     Set<String> names = new TreeSet<>();

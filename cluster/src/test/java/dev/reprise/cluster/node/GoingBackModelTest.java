@@ -562,7 +562,9 @@ class GoingBackModelTest {
 
   private void write(long k, String row) throws IOException {
     byte[] key = "{\"k\":%d}".formatted(k).getBytes(UTF_8);
-    table.writer().accept("", new Message(key, row.getBytes(UTF_8), List.of(), Message.NO_TIMESTAMP));
+    table
+        .writer()
+        .accept("", new Message(key, row.getBytes(UTF_8), List.of(), Message.NO_TIMESTAMP));
   }
 
   private void forget(String name) throws IOException {

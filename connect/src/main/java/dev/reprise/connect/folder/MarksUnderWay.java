@@ -23,6 +23,14 @@ public final class MarksUnderWay {
 
   private final Map<String, OfMark> byOutput = new ConcurrentHashMap<>();
 
+  /** The pipelines with {@link KeptFiles} of which their leaders have yet to hear. */
+  final Set<String> keptFor = ConcurrentHashMap.newKeySet();
+
+  /** Whether a file of the pipeline has been kept since this was last asked. */
+  public boolean hasKeptAFile(String pipeline) {
+    return keptFor.remove(pipeline);
+  }
+
   /** Only an output's latest is remembered. {@code mark} must differ between histories. */
   OfMark of(String output, String mark) {
     return byOutput.compute(

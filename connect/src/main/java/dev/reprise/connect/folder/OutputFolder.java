@@ -29,6 +29,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The folder of one output. Its reader may move files away, so what has been published is noted in
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * OUTPUT/.EPOCH      the mark: earlier epochs are out, and these copies of this one's files count
  * OUTPUT/.EPOCH-ID   in a directory, a copy that waits to be renamed into view
  * OUTPUT/.EPOCH-ID-moving  made just before that rename, and kept until the mark is spent
+ * .kept/             see {@link KeptFiles}
  * .commit-*, .left   see {@link FolderFootprints}
  * </pre>
  *
@@ -49,12 +52,15 @@ import org.jspecify.annotations.Nullable;
  * Only leaders show copies, so that each knows what it has asked for: see {@link Showing}.
  */
 public final class OutputFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(OutputFolder.class);
+
   /** What follows {@link #marks} in the name of a mark, or of what belongs to one. */
   private static final Pattern NOTE = Pattern.compile("\\d{" + Layout.DIGITS + "}(-[^/]+)?");
 
   private final @Nullable FolderClaim claim;
   private final Store folder;
   private final Hiding hiding;
+  private final String pipeline;
   private final String hidden;
   private final String marks;
   private final MarksUnderWay underWay;
@@ -80,6 +86,7 @@ public final class OutputFolder {
     this.claim = claim;
     this.folder = folder;
     this.underWay = underWay;
+    this.pipeline = pipeline;
     hidden = FolderClaim.hidden(pipeline);
     marks = hidden + output + "/.";
     hiding =
@@ -445,10 +452,25 @@ public final class OutputFolder {
     if (!Collections.disjoint(Set.copyOf(notes), named.tickets().values())) {
       throw new IOException(folder.url() + " was away while its files were being shown");
     }
-    Set<String> doubtful = showing.doubtful(named, outcomes, notes);
+    Set<String> doubtful = showing.doubtful(named, outcomes, notes, it -> keep(it, files.get(it)));
     if (!doubtful.isEmpty() && !read(mark, files.keySet()).tickets().isEmpty()) {
       throw showing.ask(named, doubtful, notes);
     }
+  }
+
+  /** The epoch lacks a file's content if the output's compression has changed since its mark. */
+  private boolean keep(String file, @Nullable Content content) throws IOException {
+    if (content != null) {
+      new KeptFiles(folder, pipeline).keep(file, content);
+      underWay.keptFor.add(pipeline);
+      LOG.warn(
+          "An earlier leader's upload of {} has gone, and {} lacks the file. A reader is taken to"
+              + " have moved it, and a copy is kept: see `reprise status {}`",
+          file,
+          folder.url(),
+          pipeline);
+    }
+    return content != null;
   }
 
   /** As {@link #gather}, while it gets the witness's ticket too. */

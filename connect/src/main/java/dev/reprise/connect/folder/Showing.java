@@ -22,8 +22,6 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One try at bringing a mark's files into view, which deals with copies that have gone.
@@ -31,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * <p>A copy that is gone, and whose file is absent, may have been shown and moved away. It may also
  * have been deleted, or lost by a server that crashed. Writing it again could double it, and going
  * on could lose it. So it is taken for shown only after a plain change of leader, and in a
- * directory only if its rename was noted. Otherwise the output stops and asks. These notes beside
- * the mark serve later leaders:
+ * directory only if its rename was noted. A bucket then gets one of the {@link KeptFiles}.
+ * Otherwise the output stops and asks. These notes beside the mark serve later leaders:
  *
  * <pre>
  * MARK-FILE.doubt   the file may never have appeared. If the mark is deleted, it is written again
@@ -41,8 +39,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class Showing {
-  private static final Logger LOG = LoggerFactory.getLogger(Showing.class);
-
   /** A server may discard tickets by itself after a day. */
   private static final long TRUSTED_MILLIS = Duration.ofHours(20).toMillis();
 
@@ -148,8 +144,14 @@ final class Showing {
     folder.create(replacement(spoilt), fresh.getBytes(UTF_8));
   }
 
+  /** Keeps a copy of a file that is taken on trust, and returns whether it could. */
+  interface Keeper {
+    boolean keep(String file) throws IOException;
+  }
+
   /** The files that may never have appeared. {@code notes} were listed after they were shown. */
-  Set<String> doubtful(EpochMark marked, Map<String, Outcome> outcomes, List<String> notes)
+  Set<String> doubtful(
+      EpochMark marked, Map<String, Outcome> outcomes, List<String> notes, Keeper keeper)
       throws IOException {
     Set<String> noted = inDoubt(mark, notes);
     boolean trusted = !outcomes.containsValue(Outcome.GONE) || trusts(marked, notes);
@@ -163,31 +165,27 @@ final class Showing {
         doubtful.add(file);
       } else if (each.getValue() == Outcome.GONE
           && !asked(mark, notes)
-          && wentWithoutTrace(file, notes)) {
+          && wentWithoutTrace(file)
+          && (wouldHaveLeftATrace(file, notes) || !keeper.keep(file))) {
         doubtful.add(file);
       }
     }
     return doubtful;
   }
 
-  /** Whether a bucket lacks the file, and shows the reader's last deletion but none of this one. */
-  private boolean wentWithoutTrace(String file, List<String> notes) throws IOException {
+  /** Whether a bucket lacks the file, and shows no deletion of it. */
+  private boolean wentWithoutTrace(String file) throws IOException {
     // A reader may delete the file meanwhile, so its trace is looked for last.
-    if (!(folder instanceof Deferring bucket) || bucket.has(file) || bucket.showsDeletionOf(file)) {
-      return false;
-    }
+    return folder instanceof Deferring bucket && !bucket.has(file) && !bucket.showsDeletionOf(file);
+  }
+
+  /** Whether the bucket shows the reader's last deletion. */
+  private boolean wouldHaveLeftATrace(String file, List<String> notes) throws IOException {
     String sample = earlierSample(notes);
-    if (sample != null
+    return sample != null
+        && folder instanceof Deferring bucket
         && bucket.holder(sample).equals(bucket.holder(file))
-        && bucket.showsDeletionOf(sample)) {
-      return true;
-    }
-    LOG.warn(
-        "An earlier leader's upload of {} has gone, and {} lacks the file. A reader is taken to"
-            + " have moved it. If the upload was aborted instead, its records are missing",
-        file,
-        folder.url());
-    return false;
+        && bucket.showsDeletionOf(sample);
   }
 
   /** Releases that named no witness noted no moves, and an operator's answer stands for a note. */

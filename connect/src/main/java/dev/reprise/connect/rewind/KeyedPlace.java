@@ -122,7 +122,9 @@ public final class KeyedPlace {
   /** Whether anything but an exactly-once output may have written there. It reads the place. */
   public boolean mayHaveOutsiders() throws IOException {
     return hidesWriters()
-        || !sink.readAll(StagedRows.schemaOf(rows), new Reading(_ -> {}, false)).outsiders().isEmpty();
+        || !sink.readAll(StagedRows.schemaOf(rows), new Reading(_ -> {}, false))
+            .outsiders()
+            .isEmpty();
   }
 
   public static boolean sendsAtLeastOnce(Sink sink) throws IOException {
@@ -274,7 +276,8 @@ public final class KeyedPlace {
       }
       // A connector need not tell one at-least-once pipeline's rows from another's.
       boolean alone =
-          read(new Reading(sides.held()::add, false), copy).equals(copy == null ? "" : copy.others())
+          read(new Reading(sides.held()::add, false), copy)
+                  .equals(copy == null ? "" : copy.others())
               && !OutputUrl.parse(url).atOnce()
               && (terms.undoneUntil() > 0 || !hidesWriters());
       ReadableSink.Stakes found = requireNonNull(stakes);

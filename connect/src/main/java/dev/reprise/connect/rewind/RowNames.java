@@ -1,10 +1,10 @@
 package dev.reprise.connect.rewind;
 
-import dev.reprise.data.json.BadLine;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
+import dev.reprise.data.json.BadLine;
 import dev.reprise.formats.table.StagedRows;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,20 +1,20 @@
 package dev.reprise.connect.rewind;
 
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import dev.reprise.store.Json;
-import dev.reprise.store.manifest.Ancestry;
-import dev.reprise.store.manifest.Stamp;
-import dev.reprise.store.manifest.Submission;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.OutputRows;
+import dev.reprise.store.manifest.Stamp;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

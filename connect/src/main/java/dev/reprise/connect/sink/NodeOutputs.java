@@ -46,7 +46,7 @@ public final class NodeOutputs implements AutoCloseable {
   public final KeptParts kept;
   final Store store;
   final OpenFolders folders;
-  final MarksUnderWay underWay = new MarksUnderWay();
+  public final MarksUnderWay underWay = new MarksUnderWay();
   private final OpenSinks sinks;
   private final @Nullable Path disk;
   final LongSupplier millis;

@@ -106,7 +106,8 @@ class HeldValuesTest {
   @Test
   void aValueThatTheServerRoundsAsItPrintsDoesNotFit() throws IOException {
     server.sql(
-        "DROP TABLE IF EXISTS t; CREATE TABLE t (k int PRIMARY KEY, v real); INSERT INTO t VALUES (1, 12345.67); ALTER DATABASE postgres SET extra_float_digits = 0");
+        "DROP TABLE IF EXISTS t; CREATE TABLE t (k int PRIMARY KEY, v real); INSERT INTO t VALUES"
+            + " (1, 12345.67); ALTER DATABASE postgres SET extra_float_digits = 0");
     try {
       for (Class<?> type : List.of(Decimal.class, Real.class, Text.class)) {
         assertThatThrownBy(() -> read(type)).isInstanceOf(BadLine.class);
@@ -126,7 +127,8 @@ class HeldValuesTest {
     try (Sink sink = new PostgresConnector().sink(address)) {
       ((ReadableSink) sink).readAll(staged.schema(), new JsonRows(rows));
     }
-    Object value = staged.read("", staged.messageOf(rows.getFirst().getBytes(UTF_8))).values().get(1);
+    Object value =
+        staged.read("", staged.messageOf(rows.getFirst().getBytes(UTF_8))).values().get(1);
     var column = new PostgresTable.Column("v", "text", "text", "S", false, false, false, 0);
     return ValueText.of(value, staged.schema().columns().get(1).type(), column);
   }
@@ -143,7 +145,8 @@ class HeldValuesTest {
     }
 
     @Override
-    public void row(@Nullable String id, RowSchema schema, List<? extends @Nullable Object> values) {
+    public void row(
+        @Nullable String id, RowSchema schema, List<? extends @Nullable Object> values) {
       throw new AssertionError("rows come as JSON");
     }
   }
