@@ -2,6 +2,7 @@ package dev.reprise.store.upload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.fixtures.KnownBug;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -139,6 +140,15 @@ class UploadScheduleTest {
     link.run(60);
 
     assertThat(link.logsBehind()).isLessThan(EPOCH);
+  }
+
+  @Test
+  void heavyLogsFallBehindIfEveryRequestTakesAFifthOfAnEpoch() {
+    var link = link(1, 2e7, EPOCH / 5);
+
+    link.run(60);
+
+    KnownBug.breaks(() -> assertThat(link.logsBehind()).isLessThan(2 * EPOCH));
   }
 
   @Test

@@ -1,0 +1,113 @@
+package dev.reprise.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.fixtures.KnownBug;
+import dev.reprise.protocol.Request;
+import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Retention;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs of the cluster, each of which has a row in the known issues. */
+class OpenBugsTest {
+  private final Rig rig = new Rig(1, 4);
+  private final World world = rig.world;
+
+  private void drain(SimulatedNode node) {
+    world.call(new Request.Drain(node.member.address(), false));
+    rig.time.run(20_000);
+  }
+
+  private static List<Epoch> gaps(Ledger ledger) {
+    return ledger.history().epochs().stream()
+        .filter(it -> it.status() == Epoch.Status.GAP)
+        .toList();
+  }
+
+  @Test
+  void drainingALeaderJustAfterSlowRecordsRestartsItsPipeline() {
+    world.recordsTurnSlow = true;
+    Ledger ledger = rig.start("p", 3);
+    long attempt = ledger.history().attempt();
+    world.recordsTurnSlow = false;
+
+    drain(rig.leader("p"));
+
+    KnownBug.breaks(() -> assertThat(ledger.history().attempt()).isEqualTo(attempt));
+  }
+
+  @Test
+  void aSlowMoveRestartsAScriptWhoseStateExpires() {
+    world.clockTimers = true;
+    var plain = World.submission("p", 3, Rig.ENDLESS, 2_000, World.OPERATORS, Retention.DEFAULT);
+    var script = plain.submission().withFile(new CodeFile("p.sql", "digest"));
+    rig.status(new Request.Submit(plain.id(), script, plain.plan()));
+    rig.time.run(10_000);
+    world.nodes.forEach(node -> node.barrierDelayMillis = 4_000);
+
+    drain(world.node(world.ledger("p").history().nodes().getLast()));
+
+    KnownBug.breaks(() -> assertThat(world.ledger("p").history().attempt()).isOne());
+  }
+
+  @Test
+  void aNodeThatDiesCostsEveryCaptureThatWaitedOnIt() {
+    Ledger ledger = rig.start("p", 3);
+    SimulatedNode node = world.node(ledger.history().nodes().getLast());
+    node.logsStuck = true;
+    rig.time.run(10 * Rig.EPOCH_MILLIS);
+
+    world.kill(node, false);
+    rig.time.run(60_000);
+
+    KnownBug.breaks(() -> assertThat(gaps(ledger)).hasSizeLessThanOrEqualTo(2));
+  }
+
+  @Test
+  void recordingStartsAgainOnlyOnceHalfOfTheRoomIsFree() {
+    world.logRoomEpochs = 40;
+    Ledger ledger = rig.start("p", 3);
+    world.nodes.forEach(node -> node.logsStuck = true);
+    rig.time.run(50 * Rig.EPOCH_MILLIS);
+    world.logRoomEpochs = 60;
+    long epoch = ledger.history().lastEpoch();
+
+    rig.time.run(10 * Rig.EPOCH_MILLIS);
+
+    KnownBug.breaks(() -> assertThat(gaps(ledger)).noneMatch(it -> it.number() > epoch + 3));
+  }
+
+  @Test
+  void aFullStoreDeletesCapturesThoughNoCommitWaits() {
+    Ledger ledger = rig.start("p", 3);
+    rig.time.run(100_000);
+    world.everFull = true;
+
+    for (int i = 0; i < 50; i++) {
+      world.nodes.getFirst().sawFullStore();
+      rig.time.run(100);
+    }
+
+    KnownBug.breaks(() ->
+        assertThat(ledger.history().epoch(1).map(Epoch::status)).contains(Epoch.Status.LISTED));
+  }
+
+  @Test
+  void tasksMoveForSlowSpellsThatEndBeforeAMoveCanGain() {
+    world.input = new ModelLoad(world, 3);
+    Ledger ledger = rig.start("p", 8);
+    rig.time.run(30_000);
+    long before = ledger.seatings();
+
+    for (int spell = 0; spell < 12; spell++) {
+      SimulatedNode node = world.nodes.get(spell % 4);
+      node.speed = 0.4;
+      rig.time.run(3_000);
+      node.speed = 1;
+    }
+
+    KnownBug.breaks(() -> assertThat(ledger.seatings()).isEqualTo(before));
+  }
+}
