@@ -283,9 +283,10 @@ final class Housekeeper {
             && (writeRefused
                 || braked
                 || Expiry.downTo(history, context.env.wallMillis(), 0).isEmpty());
-    boolean ours =
-        attempt != null && attempt.number() == history.attempt() && !attempt.isHandingOver();
-    long open = ours ? attempt.openEpoch() : 0;
+    long open =
+        attempt != null && attempt.number() == history.attempt() && !attempt.isHandingOver()
+            ? attempt.openEpoch()
+            : 0;
     return desperate ? captures.forfeit(history.attempt(), open) : Set.of();
   }
 
