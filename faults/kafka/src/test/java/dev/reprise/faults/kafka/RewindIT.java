@@ -8,7 +8,6 @@ import dev.reprise.faults.rig.Cli;
 import dev.reprise.fixtures.PostgresServer;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Submission;
@@ -305,7 +304,7 @@ class RewindIT {
           ByteBuffer.wrap(VersionedJson.seal(note)));
     }
 
-    run("level", "--raise", Gate.AMENDMENTS.level()).orThrow();
+    run("level", "--raise", rig.client.overview().level()).orThrow();
     assertThat(store.list(Layout.rewinds("interrupted"), "")).isEmpty();
     assertThat(server.sql("SELECT publisher FROM reprise_epochs")).contains(publisher);
     stock.send(21);
