@@ -245,7 +245,7 @@ class SharedKeysModelTest {
   }
 
   /**
-   * Each row has a value and a deletion in each of three spellings, from any tasks in any order.
+   * Each row has three values and deletions in each of three spellings, from any tasks in any order.
    */
   @Test
   void aRowsSpellingsComeInTheOrderInWhichTheyWereRead(@TempDir Path in) throws Exception {
@@ -255,9 +255,9 @@ class SharedKeysModelTest {
     List<String> lines = new ArrayList<>();
     for (int row = 0; row < 300; row++) {
       List<Write> writes = new ArrayList<>();
-      for (int i = 0; i < 6; i++) {
-        String key = List.of("ab", "Ab", "AB").get(i / 2) + row;
-        writes.add(new Write(random.nextInt(50), key, 6 * row + i, i % 2 == 0));
+      for (int i = 0; i < 18; i++) {
+        String key = List.of("ab", "Ab", "AB").get(i / 6) + row;
+        writes.add(new Write(random.nextInt(50), key, 18 * row + i, i % 2 == 0));
       }
       Collections.shuffle(writes, random);
       writes.forEach(it -> right.put("" + it.value, it.key, it.deletes ? null : it.value));

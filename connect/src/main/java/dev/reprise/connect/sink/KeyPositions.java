@@ -11,8 +11,8 @@ import java.util.function.IntSupplier;
 
 /**
  * What is staged beside a part for the {@link KeyContest}, which then need not read the part: each
- * key's last value there, and its last deletion. The first deletion after that value is there too,
- * since another spelling's row may come between the two.
+ * key's last few values there, and its last few deletions. The last of each decide a contest, and
+ * the others put the spellings of one row in order.
  *
  * <pre>
  * positions = for each such line: key's hash: 8 bytes | 2 * line + 1 if it deletes: varint
@@ -23,6 +23,9 @@ import java.util.function.IntSupplier;
  * epoch. Those and the position are differences from the entry before.
  */
 public final class KeyPositions {
+  /** It bounds what a busy key costs the leader. A key's earlier lines come before all of these. */
+  private static final int KEPT_OF_A_KIND = 8;
+
   private final IntSupplier turns;
   private final ByteReader in = new ByteReader();
   private final MessageLines.Reader message = new MessageLines.Reader();
@@ -65,35 +68,26 @@ public final class KeyPositions {
 
   private static BitSet lastOfEach(Bytes entries, int count) {
     long[] kinds = new long[count];
-    var deletions = new BitSet();
     var each = new Cursor(entries);
     for (int index = 0; each.next(); index++) {
       kinds[index] = each.deletes ? ~each.key : each.key;
-      deletions.set(index, each.deletes);
     }
     var kept = new BitSet(count);
-    // An open table, in which a slot has the index of its kind's earliest entry so far, plus one.
+    // An open table, in which a slot has an entry's index plus one.
     int[] slots = new int[Integer.highestOneBit(count) * 4];
+    var taken = new byte[slots.length];
     for (int index = count - 1; index >= 0; index--) {
-      int slot = slotOf(kinds[index], slots, kinds);
-      if (slots[slot] == 0) {
-        kept.set(index);
-        int deletion = deletions.get(index) ? 0 : slots[slotOf(~kinds[index], slots, kinds)];
-        if (deletion != 0) {
-          kept.set(deletion - 1);
-        }
+      int slot = (int) kinds[index] & (slots.length - 1);
+      while (slots[slot] != 0 && kinds[slots[slot] - 1] != kinds[index]) {
+        slot = (slot + 1) & (slots.length - 1);
       }
-      slots[slot] = index + 1;
+      if (taken[slot] < KEPT_OF_A_KIND) {
+        taken[slot]++;
+        slots[slot] = index + 1;
+        kept.set(index);
+      }
     }
     return kept;
-  }
-
-  private static int slotOf(long kind, int[] slots, long[] kinds) {
-    int slot = (int) kind & (slots.length - 1);
-    while (slots[slot] != 0 && kinds[slots[slot] - 1] != kind) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    return slot;
   }
 
   private static final class Writer {
