@@ -60,6 +60,14 @@ final class RowErrors {
     return said != null && (isOfAPolicy(said) || isOfAParser(said));
   }
 
+  /** Whether an upsert has met a row which it had just written. */
+  static boolean isOfOneRowTwice(SQLException failure) {
+    return failure instanceof PSQLException it
+        && it.getServerErrorMessage() instanceof ServerErrorMessage said
+        && "21000".equals(said.getSQLState())
+        && "ExecOnConflictUpdate".equals(said.getRoutine());
+  }
+
   /** It has the state of a missing right. */
   private static boolean isOfAPolicy(ServerErrorMessage said) {
     return "ExecWithCheckOptions".equals(said.getRoutine());

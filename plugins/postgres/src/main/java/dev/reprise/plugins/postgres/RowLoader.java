@@ -32,9 +32,6 @@ final class RowLoader {
   /** The state of the refusal of a deletion that has left its row. */
   private static final String SPARED = "23R02";
 
-  /** The state of an upsert that meets a row which it has just written. */
-  private static final String ONE_ROW_TWICE = "21000";
-
   private static final String PARTS =
       "(SELECT ?::oid UNION SELECT relid FROM pg_partition_tree(?::oid::regclass)) parts (oid)";
 
@@ -194,7 +191,7 @@ final class RowLoader {
       if (!RowErrors.include(e)) {
         throw e;
       }
-      metUnforeseenKey |= forms.triggered && ONE_ROW_TWICE.equals(e.getSQLState());
+      metUnforeseenKey |= forms.triggered && RowErrors.isOfOneRowTwice(e);
       Sql.run(connection, "ROLLBACK TO batch");
       if (!loadsNoRows) {
         load(_ -> {}, true); // If this fails too, no row is to blame.
