@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -54,6 +55,27 @@ final class Sql {
   /** Of several statements, which are one transaction at least, it gives the last one's rows. */
   static <T> List<T> query(Connection connection, String sql, RowMapper<T> mapper, Object... values)
       throws SQLException {
+    if (!connection.getAutoCommit()
+        || connection.unwrap(PGConnection.class).getPreferQueryMode() != PreferQueryMode.SIMPLE
+        || !sql.contains(";")) {
+      return lastRows(connection, sql, mapper, values);
+    }
+    // In that mode the driver would send each as a transaction of its own.
+    connection.setAutoCommit(false);
+    try {
+      List<T> found = lastRows(connection, sql, mapper, values);
+      connection.commit();
+      return found;
+    } finally {
+      if (!connection.isClosed()) {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    }
+  }
+
+  private static <T> List<T> lastRows(
+      Connection connection, String sql, RowMapper<T> mapper, Object[] values) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       bind(statement, values).execute();
       ResultSet rows = statement.getResultSet();

@@ -187,6 +187,31 @@ class PostgresFinderTest {
   }
 
   @Test
+  void itsSettingsHoldUnderSimpleQueriesAlsoAfterOneHasFailed() throws IOException {
+    server.sql(
+        "DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS k, 0.1::float8 + 0.2 AS v");
+    var address =
+        new Address(
+            "127.0.0.1:" + server.port() + "/postgres/t",
+            Map.of("user", "postgres", "preferQueryMode", "simple"),
+            "p",
+            "t");
+    var question =
+        new RowSchema(
+            List.of(new RowSchema.Field("k", RowSchema.Type.of(TypeName.LONG), true)), List.of());
+    var answer =
+        new RowSchema(
+            List.of(new RowSchema.Field("v", RowSchema.Type.of(TypeName.DOUBLE), true)), List.of());
+    try (RowFinder finder = new PostgresConnector().finder(address, question, answer)) {
+      assertThat(finder.find(List.of(3_000_000_000L))).isEmpty();
+      assertThat(finder.find(List.of(1L)))
+          .singleElement()
+          .asString()
+          .contains("0.30000000000000004");
+    }
+  }
+
+  @Test
   void aColumnMayBeWidened() throws IOException {
     try (RowFinder finder = finder("1", TypeName.LONG)) {
       for (int i = 0; i < 20; i++) {
