@@ -1,5 +1,7 @@
 # Keys that a table respells
 
+Release 0.8.0 [withdrew the trials of triggers](triggered-keys.md) that this describes.
+
 ## The problem
 
 Five mechanisms each decided which keys a table takes for one: two methods of `Sink`, a list of types in the rewind, a folding of case and accents in the repair, and a query in the sieve. None knew of triggers. The loader also told tasks and epochs apart by rows' ids, so where a barrier fell changed the answer. A model test failed for all ten kinds of table that it tried.

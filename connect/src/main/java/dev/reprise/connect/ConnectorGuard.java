@@ -104,6 +104,9 @@ final class ConnectorGuard {
 
   /** Causes are folded into the message, since a log would print theirs as they are. */
   private static IOException redacted(Throwable thrown) {
+    if (thrown instanceof BatchSink.KeysMerged signal) {
+      return signal; // Its words are fixed, and its caller goes by its class.
+    }
     var story = new StringJoiner(": ");
     int causes = 0;
     for (Throwable each = thrown; each != null && causes++ < MAX_CAUSES; each = each.getCause()) {

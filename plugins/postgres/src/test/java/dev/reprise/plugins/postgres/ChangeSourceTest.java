@@ -202,6 +202,29 @@ class ChangeSourceTest extends FollowedTable {
   }
 
   @Test
+  void aSlotThatTheServerHasGivenUpStopsTheInput() throws Exception {
+    followOneRow();
+    close();
+    sql("ALTER SYSTEM SET max_slot_wal_keep_size = 0; SELECT pg_reload_conf()");
+    try {
+      while (!sql("SELECT wal_status FROM pg_replication_slots WHERE slot_name = 'reprise_p_#'")
+          .contains("lost")) {
+        sql("UPDATE # SET v = v + 1; SELECT pg_switch_wal(); CHECKPOINT");
+      }
+    } finally {
+      sql("ALTER SYSTEM RESET max_slot_wal_keep_size; SELECT pg_reload_conf()");
+    }
+    open(reader.cursor());
+    assertThatIOException()
+        .isThrownBy(() -> {
+          while (source.holdUp().isEmpty()) {
+            read(1);
+          }
+        })
+        .withMessageContaining("given up");
+  }
+
+  @Test
   void whatIsSaidToBeLeftBehindDropsTheSlot() throws Exception {
     makeTwoRowsAndTheSlot();
     String said =
