@@ -245,7 +245,8 @@ class SharedKeysModelTest {
   }
 
   /**
-   * Each row has three values and deletions in each of three spellings, from any tasks in any order.
+   * Each row has three values and deletions in each of three spellings, from any tasks in any
+   * order.
    */
   @Test
   void aRowsSpellingsComeInTheOrderInWhichTheyWereRead(@TempDir Path in) throws Exception {

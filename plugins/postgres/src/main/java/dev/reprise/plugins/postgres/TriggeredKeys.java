@@ -44,9 +44,13 @@ final class TriggeredKeys {
     forms = loader.forms;
     notes = new SpellingNotes(own);
     count = keys.count();
+    // With no statistics, the server would search the table from its start for each key.
     Sql.run(
         connection,
-        "CREATE INDEX ON %s (reprise_turn); CREATE INDEX ON %1$s (reprise_key, reprise_turn)"
+        """
+        CREATE INDEX ON %s (reprise_turn); CREATE INDEX ON %1$s (reprise_key, reprise_turn);
+        CREATE INDEX ON %1$s (reprise_name); ANALYZE %1$s (reprise_turn, reprise_key)\
+        """
             .formatted(StoredKeys.TABLE));
   }
 
@@ -180,7 +184,7 @@ final class TriggeredKeys {
     }
     Sql.run(
         connection,
-        "UPDATE %s k SET reprise_name = %s; CREATE INDEX ON %1$s (reprise_name)"
+        "UPDATE %s k SET reprise_name = %s; ANALYZE %1$s (reprise_name)"
             .formatted(StoredKeys.TABLE, forms.nameIn("k")));
     return unplaced;
   }

@@ -188,8 +188,7 @@ class PostgresFinderTest {
 
   @Test
   void itsSettingsHoldUnderSimpleQueriesAlsoAfterOneHasFailed() throws IOException {
-    server.sql(
-        "DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS k, 0.1::float8 + 0.2 AS v");
+    server.sql("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS k, 0.1::float8 + 0.2 AS v");
     var address =
         new Address(
             "127.0.0.1:" + server.port() + "/postgres/t",
