@@ -3,6 +3,8 @@ package dev.reprise.types;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +102,9 @@ public final class EditedItems {
 
   /** A JDK's map opens it once it is decoded, so it fails if a key has come or gone since. */
   @Nullable Iterator<?> sinceDecoding;
+
+  /** It has the only items that count, also for a thread that was waiting for the lock. */
+  @Nullable EncodedCollection decodedInto;
 
   /** {@code onDecoding} is told if all the items come to be decoded. */
   public EditedItems(Stored stored, @Nullable Runnable onDecoding) {
@@ -233,6 +238,10 @@ public final class EditedItems {
   }
 
   synchronized @Nullable Object get(@Nullable Object key, @Nullable Object otherwise) {
+    if (decodedInto != null) {
+      var all = (Map<?, ?>) decodedInto;
+      return all.containsKey(key) ? all.get(key) : otherwise;
+    }
     Edit edit = atKey(key);
     return edit.present ? valueOf(edit) : otherwise;
   }
@@ -263,7 +272,7 @@ public final class EditedItems {
   }
 
   synchronized @Nullable Object getAt(int index) {
-    return valueOf(atIndex(index));
+    return decodedInto == null ? valueOf(atIndex(index)) : ((List<?>) decodedInto).get(index);
   }
 
   /** The list's size as an index appends. */

@@ -28,6 +28,7 @@ interface EncodedCollection {
         if (encoded() != null) {
           fill(items);
           encoded(null);
+          items.decodedInto = this;
           decoded(items);
         }
       }

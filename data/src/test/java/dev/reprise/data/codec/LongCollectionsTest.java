@@ -40,6 +40,7 @@ import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -436,6 +437,49 @@ class LongCollectionsTest {
     }
     assertThat(classes).hasSize(1);
     assertThat(encoded).containsOnly(true, false);
+  }
+
+  static class Sensor {
+    long readings;
+  }
+
+  static class Sensors {
+    HashMap<Integer, Sensor> hashed = new HashMap<>();
+    TreeMap<Integer, Sensor> tree = new TreeMap<>();
+    Map<Integer, Sensor> sorted = new HashMap<>();
+    List<Sensor> list = new ArrayList<>();
+    Deque<Sensor> linked = new ArrayDeque<>();
+  }
+
+  @Test
+  void aThreadThatWaitsWhileAllIsDecodedGetsTheCollectionsOwnItem() throws Exception {
+    var written = new Sensors();
+    for (int i = 0; i < 200; i++) {
+      for (var map : List.of(written.hashed, written.tree, written.sorted)) {
+        map.put(i, new Sensor());
+      }
+      written.list.add(new Sensor());
+      written.linked.add(new Sensor());
+    }
+    Codec<Sensors> codec = Codecs.of(Sensors.class);
+    var stored = new ByteWriter();
+    codec.write(written, stored);
+    RulesInForce.enter(true, true);
+    Sensors read = codec.read(new ByteReader(stored.toArray()));
+
+    for (Object all : List.of(read.hashed, read.tree, read.sorted, read.list, read.linked)) {
+      Supplier<Object> item = () -> all instanceof Map<?, ?> it ? it.get(7) : ((List<?>) all).get(7);
+      var got = new FutureTask<>(item::get);
+      var reader = new Thread(got);
+      synchronized (EditedItems.of(all)) {
+        reader.start();
+        while (reader.getState() != Thread.State.BLOCKED) {
+          Thread.yield();
+        }
+        assertThat(all.toString()).isNotEmpty();
+      }
+      assertThat(got.get()).isSameAs(item.get());
+    }
   }
 
   static class Lists {
