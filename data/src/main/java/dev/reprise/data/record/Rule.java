@@ -92,6 +92,8 @@ public enum Rule {
   HELD_RECORDS(7),
   /** A side's only record stays in an interval join until the key is swept for the other side. */
   LONE_RECORDS(7),
+  /** A change to an object that a function got from a key's list or map, or put there, is stored. */
+  CHANGED_ENTRIES(8),
 
   /**
    * Records that need their stamps wait until every channel has said whether it has input, and keep

@@ -30,6 +30,7 @@ public final class StateDescription implements StateSettings {
   private final Map<String, Map<String, String>> parts = new TreeMap<>();
   private final Map<String, Aggregate<?, ?>> totals = new TreeMap<>();
   private final Map<String, Aggregate<?, ?>> placings = new TreeMap<>();
+  private final boolean ofLibrary;
   private boolean knownInFull;
 
   StateDescription(Logic logic) {
@@ -38,9 +39,15 @@ public final class StateDescription implements StateSettings {
     if (logic instanceof Logic.Keyed keyed) {
       keyed.describe(this);
     }
-    knownInFull =
-        !(logic instanceof Logic.Processed<?, ?, ?, ?> it
-            && LIBRARIES.stream().anyMatch(it.onRecord().getClass().getName()::startsWith));
+    ofLibrary =
+        logic instanceof Logic.Processed<?, ?, ?, ?> it
+            && LIBRARIES.stream().anyMatch(it.onRecord().getClass().getName()::startsWith);
+    knownInFull = !ofLibrary;
+  }
+
+  /** Whether the operator's functions are those of SQL or of hosted Flink code. */
+  public boolean isOfLibrary() {
+    return ofLibrary;
   }
 
   /** For the library that added the operator. */

@@ -22,6 +22,7 @@ import dev.reprise.engine.graph.LoadedValue;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.state.collection.ChangedEntries;
 import dev.reprise.state.collection.PartTree;
 import dev.reprise.state.collection.TimeOrderedView;
 import dev.reprise.state.collection.TimerSet;
@@ -64,6 +65,7 @@ public final class FieldsLogic<K, T, S, R>
   private final PartTree[] trees;
   private final TimerSet<?>[] timerSets;
   private final List<Object> views = new ArrayList<>();
+  private final ChangedEntries changedEntries;
   private final @Nullable WaitingRecords<T> waiting;
   private final @Nullable ClockTimers clockTimers;
   private final @Nullable AlarmTimes alarms;
@@ -119,13 +121,14 @@ public final class FieldsLogic<K, T, S, R>
     this.out = out;
     this.fields = process.fields().toArray(StateField<?>[]::new);
     this.timerChain = new TimerChain(slot);
+    this.changedEntries = new ChangedEntries(chain::storesChangedEntriesOf, this::get);
     List<PartTree> trees = new ArrayList<>();
     List<PartTree> collections = new ArrayList<>();
     List<TimerSet<?>> timerSets = new ArrayList<>();
     List<TimerSet<?>> onClock = new ArrayList<>();
     for (StateField<?> field : process.fields()) {
       trees.add(new PartTree(parts));
-      views.add(Views.of(field, trees.getLast(), outbox::time));
+      views.add(Views.of(field, trees.getLast(), outbox::time, changedEntries));
       if (views.getLast() instanceof TimerSet<?> timers) {
         (field instanceof StateField.OfTimers<?> it && it.onClock() ? onClock : timerSets)
             .add(timers);
@@ -174,6 +177,7 @@ public final class FieldsLogic<K, T, S, R>
     load(false);
     if (waiting == null) {
       process.onRecord().handle(inputCodec.read(row), this, out);
+      changedEntries.store();
     } else {
       waiting.add(inputCodec.read(row), slot, outbox);
     }
@@ -232,6 +236,7 @@ public final class FieldsLogic<K, T, S, R>
       clockTimers.ring(false);
     }
     process.onRecord().handle(record, this, out);
+    changedEntries.store();
   }
 
   private void fire(long now) {
@@ -254,6 +259,7 @@ public final class FieldsLogic<K, T, S, R>
     }
     if (now == END && process.onEnd() != null && firstDue() == NO_WAKE && holdsState()) {
       process.onEnd().handle(keyCodec.read(slot.key()), this, out);
+      changedEntries.forget();
       remove();
       cancelWake();
       Arrays.stream(trees).forEach(PartTree::clear);
@@ -292,6 +298,7 @@ public final class FieldsLogic<K, T, S, R>
   private void callOnTimer() {
     long before = timersSet();
     process.onTimer().handle(keyCodec.read(slot.key()), this, out);
+    changedEntries.store();
     if (timersSet() != before && timerChain.reaches(firstDue())) {
       timerChain.link();
     }
@@ -324,6 +331,7 @@ public final class FieldsLogic<K, T, S, R>
 
   private void load(boolean due) {
     timerChain.end(); // A run of this event may have been abandoned in a timer.
+    changedEntries.forget();
     ByteReader in = slot.hadValue() ? slot.stored() : null;
     parts.nextId = in == null ? 0 : in.readZigzag();
     wake = in != null && in.readZigzag() == PRESENT ? in.readZigzag() : NO_WAKE;

@@ -47,6 +47,7 @@ public final class EmitterChain {
   private final boolean oneRoute;
   private final boolean oldRules;
   private final Sharing sharing;
+  private final boolean storesChangedEntries;
   private final int rulesOfRefusals;
   private final @Nullable String recordedState;
 
@@ -68,6 +69,9 @@ public final class EmitterChain {
         start.follows(Rule.COPIES) && sharing.mayRemake()
             ? new Remaking(outbox::countRemake, start.rules())
             : null;
+    // SQL and hosted functions put back whatever they mean to store.
+    this.storesChangedEntries =
+        start.follows(Rule.CHANGED_ENTRIES) && dataflow.planVersion() == 0 && !stage.state().isOfLibrary();
     // A pipeline from an earlier release goes on as it was until it is upgraded.
     this.rulesOfRefusals = Math.min(recorded.operator(start.operator()).rules(), start.rules());
     this.recordedState = recorded.operator(start.operator()).stateSchema();
@@ -81,6 +85,11 @@ public final class EmitterChain {
   /** Whether each function that is given a record of the input must have its own. */
   public boolean keepsInputApart() {
     return start.follows(Rule.COPIES) && stage.inputMayChange();
+  }
+
+  /** Whether a change to an object of this class in a key's list or map is to be stored. */
+  public boolean storesChangedEntriesOf(Class<?> type) {
+    return storesChangedEntries && stage.mayChange(type);
   }
 
   public boolean seesHiddenChanges() {

@@ -22,25 +22,11 @@ final class EntryCodec<T> {
     return bytes;
   }
 
-  /** Puts a value in a tree. */
-  void put(PartTree tree, ByteWriter key, long time, T value) {
-    encode(value);
-    tree.put(key, time, bytes.array(), 0, bytes.size());
-    bytes.release();
-  }
-
   T decode(ByteReader in) {
     return codec.read(in);
   }
 
   @Nullable T decodeOrNull(@Nullable ByteReader in) {
     return in == null ? null : codec.read(in);
-  }
-
-  /** Removes a key's value from a tree, and returns it or null. */
-  @Nullable T remove(PartTree tree, ByteWriter key) {
-    T value = decodeOrNull(tree.get(key));
-    tree.remove(key);
-    return value;
   }
 }

@@ -9,7 +9,6 @@ import dev.reprise.data.record.Keys;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A sorted map, as a tree whose keys are {@link SortKeys}. */
@@ -19,18 +18,16 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
   private final PartTree tree;
   private final EntryCodec<K> keys;
   private final SortKeys sortKeys;
-  private final EntryCodec<V> values;
-  private final LongSupplier time;
+  private final EntryValues<V> values;
 
   /** What the last key was turned into. */
   private final ByteWriter bytes = new ByteWriter();
 
-  SortedMapView(PartTree tree, Codec<K> keys, Codec<V> values, LongSupplier time) {
-    this.tree = tree;
+  SortedMapView(Codec<K> keys, EntryValues<V> values) {
+    this.tree = values.tree;
     this.keys = new EntryCodec<>(keys);
     this.sortKeys = SortKeys.of(keys.schema());
-    this.values = new EntryCodec<>(values);
-    this.time = time;
+    this.values = values;
   }
 
   /** Leaves a key's sort key in {@link #bytes}, and returns the length of its rank. */
@@ -76,11 +73,11 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
   }
 
   private Map.Entry<K, V> entry(TreeNode found) {
-    return Map.entry(decodeKey(found.keyReader()), values.decode(found.value()));
+    return Map.entry(decodeKey(found.keyReader()), values.read(found));
   }
 
   private Map.Entry<K, V> iterated(ByteReader sortKey, ByteReader value) {
-    return IteratedEntry.of(this, tree, decodeKey(sortKey), values.decode(value));
+    return IteratedEntry.of(this, tree, decodeKey(sortKey), values.read(sortKey, value));
   }
 
   private K decodeKey(ByteReader sortKey) {
@@ -97,14 +94,15 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
     if (found == null) {
       return null;
     }
+    byte[] key = found.key();
     Map.Entry<K, V> entry = entry(found);
-    tree.remove(found.key());
+    tree.remove(key);
     return entry;
   }
 
   @Override
   public @Nullable V get(K key) {
-    return values.decodeOrNull(tree.get(stored(key)));
+    return values.get(stored(key));
   }
 
   @Override
@@ -114,12 +112,12 @@ final class SortedMapView<K, V> implements SortedMapState<K, V> {
 
   @Override
   public void put(K key, V value) {
-    values.put(tree, stored(key), time.getAsLong(), value);
+    values.put(stored(key), value);
   }
 
   @Override
   public @Nullable V remove(K key) {
-    return values.remove(tree, stored(key));
+    return values.remove(stored(key));
   }
 
   @Override

@@ -29,45 +29,42 @@ public final class Views {
   }
 
   /** The view that {@code field} promises. What it writes is stamped with {@code time}. */
-  public static Object of(StateField<?> field, PartTree tree, LongSupplier time) {
+  public static Object of(StateField<?> field, PartTree tree, LongSupplier time, ChangedEntries changed) {
     var views = new Views(tree, time);
     return switch (field) {
-      case StateField.OfList<?> list -> views.new ListView<>(Codecs.of(list.elementType()));
+      case StateField.OfList<?> list -> views.new ListView<>(changed.valuesOf(tree, list.elementType(), time));
       case StateField.OfMap<?, ?> map ->
-          views.new MapView<>(Codecs.of(map.keyType()), Codecs.of(map.valueType()));
+          views.new MapView<>(Codecs.of(map.keyType()), changed.valuesOf(tree, map.valueType(), time));
       case StateField.OfSortedMap<?, ?> map ->
-          new SortedMapView<>(tree, Codecs.of(map.keyType()), Codecs.of(map.valueType()), time);
+          new SortedMapView<>(Codecs.of(map.keyType()), changed.valuesOf(tree, map.valueType(), time));
       case StateField.OfTotal<?, ?> total -> views.new TotalView<>(total);
       case StateField.OfTimers<?> timers -> new TimerSet<>(tree, Codecs.of(timers.idType()));
     };
   }
 
   private final class ListView<E> implements ListState<E> {
-    private final EntryCodec<E> codec;
+    private final EntryValues<E> values;
     private final ByteWriter key = new ByteWriter();
 
-    ListView(Codec<E> codec) {
-      this.codec = new EntryCodec<>(codec);
+    ListView(EntryValues<E> values) {
+      this.values = values;
     }
 
     @Override
     public void add(E element) {
-      ByteWriter value = codec.encode(element);
-      key.clear();
-      tree.append(key, PartTree.NOTHING, time.getAsLong(), value.array(), 0, value.size());
-      value.release();
+      values.append(key, element);
     }
 
     @Override
     public @Nullable E first() {
       TreeNode first = tree.first();
-      return first == null ? null : codec.decode(first.value());
+      return first == null ? null : values.read(first);
     }
 
     @Override
     public @Nullable E removeFirst() {
       TreeNode first = tree.first();
-      return first == null ? null : codec.remove(tree, PartTree.key(first.key()));
+      return first == null ? null : values.remove(PartTree.key(first.key()));
     }
 
     @Override
@@ -82,22 +79,22 @@ public final class Views {
 
     @Override
     public Iterator<E> iterator() {
-      return new TreeCursor<>(tree, (_, value) -> codec.decode(value));
+      return new TreeCursor<>(tree, values::read);
     }
   }
 
   private final class MapView<K, V> implements MapState<K, V> {
     private final EntryCodec<K> keys;
-    private final EntryCodec<V> values;
+    private final EntryValues<V> values;
 
-    MapView(Codec<K> keys, Codec<V> values) {
+    MapView(Codec<K> keys, EntryValues<V> values) {
       this.keys = new EntryCodec<>(keys);
-      this.values = new EntryCodec<>(values);
+      this.values = values;
     }
 
     @Override
     public @Nullable V get(K key) {
-      return values.decodeOrNull(tree.get(keys.encode(key)));
+      return values.get(keys.encode(key));
     }
 
     @Override
@@ -107,12 +104,12 @@ public final class Views {
 
     @Override
     public void put(K key, V value) {
-      values.put(tree, keys.encode(key), time.getAsLong(), value);
+      values.put(keys.encode(key), value);
     }
 
     @Override
     public @Nullable V remove(K key) {
-      return values.remove(tree, keys.encode(key));
+      return values.remove(keys.encode(key));
     }
 
     @Override
@@ -129,7 +126,7 @@ public final class Views {
     public Iterator<Map.Entry<K, V>> iterator() {
       return new TreeCursor<>(
           tree,
-          (key, value) -> IteratedEntry.of(this, tree, keys.decode(key), values.decode(value)));
+          (key, value) -> IteratedEntry.of(this, tree, keys.decode(key), values.read(key, value)));
     }
   }
 
@@ -138,13 +135,13 @@ public final class Views {
     private final @Nullable BiConsumer<StateField.OfTotal<?, ?>, Object> witness =
         ADDED.isBound() ? ADDED.get() : null;
     private final Aggregate<T, A> aggregate;
-    private final EntryCodec<A> codec;
+    private final EntryValues<A> values;
     private final ByteWriter emptyKey = new ByteWriter();
 
     TotalView(StateField.OfTotal<T, A> field) {
       this.field = field;
       aggregate = field.aggregate();
-      codec = new EntryCodec<>(Codecs.of(aggregate.type()));
+      values = new EntryValues<>(tree, Codecs.of(aggregate.type()), time);
     }
 
     @Override
@@ -155,13 +152,13 @@ public final class Views {
       A before = get();
       A one = aggregate.ofOne().apply(item);
       A total = before == null ? one : aggregate.merge().apply(before, one);
-      codec.put(tree, emptyKey, time.getAsLong(), total);
+      values.put(emptyKey, total);
       return total;
     }
 
     @Override
     public @Nullable A get() {
-      return codec.decodeOrNull(tree.get(emptyKey));
+      return values.get(emptyKey);
     }
 
     @Override
