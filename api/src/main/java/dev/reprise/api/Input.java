@@ -13,8 +13,8 @@ public interface Input<T> {
 
   /**
    * Accepts event times however far in the future they are. Without this, the pipeline stops at a
-   * record that leaps more than a day ahead of both the clock and its partition, since it would
-   * make all later records late.
+   * record that leaps far ahead of both the clock and its partition, as one with a wrong zone or
+   * year does, since it would make all later records late.
    */
   Input<T> allowFutureTimes();
 

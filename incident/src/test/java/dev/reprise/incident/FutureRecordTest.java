@@ -2,6 +2,7 @@ package dev.reprise.incident;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.replay.Selection;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FutureRecordTest {
   private static final long NOW = System.currentTimeMillis();
   private static final long WRONG = NOW + Duration.ofDays(730).toMillis();
+
+  private static final long HOUR = Duration.ofHours(1).toMillis();
 
   @TempDir Path dir;
 
@@ -63,6 +67,83 @@ class FutureRecordTest {
       run.feedLine(line(WRONG) + line(NOW).strip());
       crashesAgain(run);
       assertThat(run.history.crashes().getLast().event()).contains("line 1: ", "" + WRONG);
+    }
+  }
+
+  /** Its first file is the only partition. */
+  private Recording withOneFile(int parallelism) throws Exception {
+    var run = new Recording(dir, 1);
+    Files.delete(dir.resolve("in/1.jsonl"));
+    Files.delete(dir.resolve("in/2.jsonl"));
+    return run.start(parallelism, Recording.ALL);
+  }
+
+  private static String lines(long... times) {
+    return LongStream.of(times).mapToObj(FutureRecordTest::line).collect(joining()).strip();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0.jsonl", "1,d", "8,d"})
+  void aWrongZoneInALiveInputIsRefusedBeforeItClosesAnyWindow(int parallelism, String file)
+      throws Exception {
+    try (var run = withOneFile(parallelism)) {
+      while (run.history.snapshots().stream()
+          .noneMatch(it -> it.sourceNotes() != null && it.sourceNotes().live())) {
+        run.feedLine(lines(System.currentTimeMillis())).commit();
+      }
+      long wrong = System.currentTimeMillis() + HOUR;
+      Files.writeString(dir.resolve("in").resolve(file), line(wrong), CREATE, APPEND);
+      crashesAgain(run);
+      crashesAgain(run.start(parallelism, Recording.ALL));
+      assertThat(run.history.crashes().getLast().event()).contains("" + wrong);
+    }
+  }
+
+  /** What comes before the wrong records is a backlog, history, or nothing. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 9000, -1})
+  void aWrongZoneIsRefusedOnceASoundRecordWouldBeLate(int hoursAgo) throws Exception {
+    long sound = System.currentTimeMillis() - Math.max(0, hoursAgo) * HOUR;
+    long wrong = System.currentTimeMillis() + 9 * HOUR;
+    try (var run = withOneFile(1)) {
+      run.feedLine((hoursAgo < 0 ? "" : line(sound)) + lines(wrong, wrong + 1, sound + 1));
+      crashesAgain(run);
+      assertThat(run.history.crashes().getLast().event()).contains("" + wrong);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0.jsonl", "1,d", "8,d"})
+  void aWrongZoneThatWasCommittedMakesNoSoundRecordLate(int parallelism, String file)
+      throws Exception {
+    long now = System.currentTimeMillis();
+    try (var run = withOneFile(parallelism)) {
+      run.feedLine(lines(now + 9 * HOUR)).commit().commitAfter(0).commitAfter(0);
+      Files.writeString(dir.resolve("in").resolve(file), line(now), CREATE, APPEND);
+      run.awaitCrash();
+      Crash crash = run.start(parallelism, Recording.ALL).awaitCrash().history.crashes().getLast();
+      assertThat(crash.exception()).contains("in the future", file, "--from-epoch");
+    }
+  }
+
+  /** The times are minutes from now. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-120 -60 0 60 120 180 0", // Simulated time, and a late record.
+        "0 4 8 12 16 20 24 0", // The same in small steps.
+        "7 7 -30 8", // The node's clock is slow.
+        "-9000 -5000 -8000 -100", // History.
+        "0 540 -60" // It was late already.
+      })
+  void timesThatMayBeMeantStopNothing(String minutes) throws Exception {
+    long now = System.currentTimeMillis();
+    try (var run = withOneFile(1)) {
+      for (String each : minutes.split(" ", -1)) {
+        run.feedLine(lines(now + Long.parseLong(each) * 60_000)).commit();
+      }
+      assertThat(run.history.crashes()).isEmpty();
+      assertThat(run.history.sourceRecords()).isEqualTo(minutes.split(" ", -1).length);
     }
   }
 

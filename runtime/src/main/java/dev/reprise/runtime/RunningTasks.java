@@ -33,13 +33,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -270,8 +270,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
         : Objects.requireNonNull(samples.get(name));
   }
 
-  /** By input, as {@link TableWaits#of}. Call it on a task's thread too. */
-  Map<String, Set<String>> tableWaits(Dataflow dataflow) {
+  /** By input, as {@link TableWaits} says. Call it on a task's thread too. */
+  Map<String, SourceCoordination.Loaders> tableWaits(Dataflow dataflow) {
     if (isRehearsal() || !Rule.TABLE_WAIT.isIn(assignment.level())) {
       return Map.of();
     }
@@ -284,7 +284,15 @@ final class RunningTasks implements LocalTasks, Recording.Load {
             assignment.plan(),
             it -> order.apply(it).holdsReaders() && bounded.computeIfAbsent(it, this::isBounded),
             it -> order.apply(it).awaited());
-    return urls.keySet().stream().collect(toMap(it -> it, waits::of));
+    Predicate<String> followed =
+        it -> Rule.FOLLOWED_TABLE_WAIT.isIn(assignment.level()) && order.apply(it).holdsReaders();
+    return urls.keySet().stream()
+        .collect(
+            toMap(
+                it -> it,
+                it ->
+                    new SourceCoordination.Loaders(
+                        waits.of(it), waits.followedBefore(it, followed))));
   }
 
   private boolean isBounded(String input) {

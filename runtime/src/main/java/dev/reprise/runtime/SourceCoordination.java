@@ -19,12 +19,16 @@ import org.jspecify.annotations.Nullable;
 final class SourceCoordination {
   private static final int MOST_STATE_CHARS = 64 << 10;
 
+  /** What an input waits for on the way to its broadcast tables: ends, and followed inputs. */
+  record Loaders(Set<String> ending, Set<String> followed) {}
+
   private final String input;
   private final InputOrder order;
   private final Set<String> inputs;
   private final Set<String> before;
   private final List<String> continued;
-  private final Set<String> loaders;
+  private final Loaders loaders;
+  private final boolean fillsTable;
   private final Set<String> awaited;
   private final Source.@Nullable Coordinator coordinator;
   private final boolean bounded;
@@ -53,7 +57,7 @@ final class SourceCoordination {
       String input,
       InputOrder order,
       Map<String, String> urls,
-      Map<String, Set<String>> loaders,
+      Map<String, Loaders> loaders,
       Source source,
       boolean decides) {
     this.input = input;
@@ -61,9 +65,10 @@ final class SourceCoordination {
     this.continued = order.allContinuedAmong(urls);
     this.before = order.allAwaitedAmong(urls);
     this.inputs = urls.keySet();
-    this.loaders = loaders.getOrDefault(input, Set.of());
+    this.loaders = loaders.getOrDefault(input, new Loaders(Set.of(), Set.of()));
+    this.fillsTable = loaders.values().stream().anyMatch(it -> it.followed.contains(input));
     this.awaited = new TreeSet<>(InputOrder.awaitedAmong(urls));
-    loaders.values().forEach(awaited::addAll);
+    loaders.values().forEach(it -> awaited.addAll(it.ending));
     this.coordinator = source.coordinator();
     this.bounded = source.bounded();
     this.decides = decides;
@@ -96,9 +101,13 @@ final class SourceCoordination {
     Predicate<String> unfinished = it -> !commit.containsKey(it) || !commit.get(it).mayBeFollowed();
     Predicate<String> loading = it -> !commit.containsKey(it) || !commit.get(it).ended();
     waits = before.stream().anyMatch(unfinished);
-    awaitsTables = loaders.stream().anyMatch(loading);
+    awaitsTables = loaders.ending.stream().anyMatch(loading);
     // No task asks for a barrier when an operator has fired its last timers.
-    awaitsTimers = awaitsTables && loaders.stream().filter(inputs::contains).noneMatch(loading);
+    awaitsTimers =
+        awaitsTables && loaders.ending.stream().filter(inputs::contains).noneMatch(loading);
+    awaitsTables |=
+        loaders.followed.stream()
+            .anyMatch(it -> !commit.containsKey(it) || !commit.get(it).loaded());
     anyWaits = awaited.stream().anyMatch(unfinished);
     endIsAwaited = awaited.contains(input) && loading.test(input);
     inherited = Long.MIN_VALUE;
@@ -153,6 +162,16 @@ final class SourceCoordination {
     if (coordinator != null || (endIsAwaited && wasTheLast)) {
       barriersWanted = 2;
     }
+  }
+
+  /** Whether a table's readers wait until this input's tasks have caught up. */
+  boolean backlogIsAwaited() {
+    return fillsTable && coordinator == null;
+  }
+
+  /** One barrier commits that this task has caught up, and the next one tells of it. */
+  void caughtUp() {
+    barriersWanted = 2;
   }
 
   int barriersWanted() {

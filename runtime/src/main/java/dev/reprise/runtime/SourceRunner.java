@@ -28,14 +28,17 @@ import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.store.manifest.CoordinatorState;
+import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.SourceNotes;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -49,6 +52,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,6 +145,7 @@ final class SourceRunner extends TaskRunner {
   @SuppressWarnings("NullAway.Init") // Likewise.
   private SourceCoordination coordination;
 
+  private FirstBacklog firstBacklog = new FirstBacklog(false);
   private long openEpoch;
   private long hurriedEpoch;
   private long inherited = Long.MIN_VALUE;
@@ -222,6 +227,11 @@ final class SourceRunner extends TaskRunner {
     if (bounded && self.operator().partitions().isEmpty()) {
       coordination.partitionEnded(true);
     }
+    firstBacklog =
+        new FirstBacklog(
+            coordination.backlogIsAwaited()
+                && (restored().isEmpty()
+                    || restored().stream().anyMatch(TaskSnapshot::loadsTable)));
     patient =
         bounded
             && !coordination.hasCoordinator()
@@ -254,6 +264,7 @@ final class SourceRunner extends TaskRunner {
     // What an earlier release let in must not stop it.
     if (self.operator().rules() > 0 && !timely.isEmpty()) {
       task.refuseToBeLateFor(inputsWatermark(timely));
+      task.judgeLeaps(restored(), this::lastCommit, this::lastCrash);
     }
     taskEffects.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
     return task;
@@ -291,11 +302,22 @@ final class SourceRunner extends TaskRunner {
 
   /** This input's snapshots, as the store has them now, or none if it can't be read. */
   private List<TaskSnapshot> lastCommit() {
+    return stored(History::snapshots).stream()
+        .filter(it -> it.operator().equals(self.operator().name()))
+        .toList();
+  }
+
+  /** The exception of this input's last crash, or an empty text. */
+  private String lastCrash() {
+    return stored(History::crashes).stream()
+        .filter(it -> it.operator().equals(self.operator().name()))
+        .map(Crash::exception)
+        .reduce("", (_, later) -> later);
+  }
+
+  private <T> List<T> stored(Function<History, List<T>> part) {
     try {
-      return new Manifest(owner.worker.store, owner.pipeline())
-          .read().snapshots().stream()
-              .filter(it -> it.operator().equals(self.operator().name()))
-              .toList();
+      return part.apply(new Manifest(owner.worker.store, owner.pipeline()).read());
     } catch (IOException e) {
       LOG.warn("{} can't read its last commit", self, e);
       return List.of(); // The next attempt is given them.
@@ -413,6 +435,9 @@ final class SourceRunner extends TaskRunner {
         intake.discover();
         shareRate();
         discovered = true;
+        if (firstBacklog.isLoading() && firstBacklog.found(task.positions())) {
+          coordination.caughtUp();
+        }
       }
       held = Objects.requireNonNull(source).holdUp().orElse(null);
       backlog = intake.backlog();
@@ -550,6 +575,9 @@ final class SourceRunner extends TaskRunner {
     if (read.ended()) {
       coordination.partitionEnded(task.watermark() == Long.MAX_VALUE);
     }
+    if (firstBacklog.isLoading() && firstBacklog.read(partition, read.status(), intake)) {
+      coordination.caughtUp();
+    }
     rate.spend(count);
     schedule.read(partition, count, read.status());
     lead.read(read.bytes(), task.watermark(), now, shipper.longestLingerNanos());
@@ -607,6 +635,12 @@ final class SourceRunner extends TaskRunner {
   @Override
   List<Position> positions() {
     return intake.withCursors(task.positions());
+  }
+
+  @Override
+  @Nullable SourceNotes sourceNotes() {
+    SourceNotes notes = task.notesAtBarrier(firstBacklog.isLoading());
+    return notes.equals(SourceNotes.NONE) ? null : notes;
   }
 
   @Override

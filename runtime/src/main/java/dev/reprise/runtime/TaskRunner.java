@@ -39,6 +39,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.ShortRows;
+import dev.reprise.store.manifest.SourceNotes;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Uploads;
@@ -572,6 +573,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     List<Position> positions = positions();
     List<FileRead> deleted = deletedFiles();
     CoordinatorState coordinator = coordinatorState();
+    SourceNotes notes = sourceNotes();
     long handled = task.outbox().events();
     long late = task.outbox().late();
     boolean done = task.emittedWatermark() == Long.MAX_VALUE;
@@ -605,7 +607,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         coordinator,
                         shortRows,
                         running,
-                        heldTime))
+                        heldTime,
+                        notes))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     owner.epochs.passed(ended);
@@ -705,6 +708,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return outset.snapshots().stream()
         .filter(snapshot -> snapshot.operator().equals(self.operator().name()))
         .toList();
+  }
+
+  @Nullable SourceNotes sourceNotes() {
+    return null;
   }
 
   @Nullable CoordinatorState coordinatorState() {

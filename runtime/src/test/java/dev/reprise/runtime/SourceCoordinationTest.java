@@ -16,8 +16,8 @@ class SourceCoordinationTest {
   void anEmptyInputThatEndsBeforeItsTurnLetsNoOtherStart(@TempDir Path in) throws IOException {
     String url = in + "?continues=archive";
     var urls = Map.of("customers", "" + in, "archive", in + "?continues=customers", "live", url);
-    var ended = new InputProgress(true, Long.MIN_VALUE, null, Map.of());
-    var reading = new InputProgress(false, 7, null, Map.of());
+    var ended = new InputProgress(true, true, Long.MIN_VALUE, null, Map.of());
+    var reading = new InputProgress(false, false, 7, null, Map.of());
     try (var source = new Connectors("p", Connectors.class.getClassLoader()).source("live", url)) {
       var live =
           new SourceCoordination("live", InputUrl.parse(url).order(), urls, Map.of(), source, true);

@@ -21,10 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Records find a bounded table loaded, and no wiring of inputs and tables makes any wait for ever.
- */
+/** Records find a table loaded, and no wiring of inputs and tables makes any wait for ever. */
 class TableWaitTest {
   private static final int INPUTS = 4;
   private static final int ROWS = 12;
@@ -156,8 +155,53 @@ class TableWaitTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void recordsFindWhatAFollowedTableHadAtTheStart(long seed) throws Exception {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    var code = new Wiring(List.of(new Table(List.of(1, 2), false, List.of(0))));
+    try (var run = new LocalPipeline(code, write(0) + "?follow=" + random.nextBoolean())) {
+      for (int input = 1; input < INPUTS; input++) {
+        boolean followed = input == 1 || random.nextBoolean();
+        run.otherInputs.put(
+            name(input), write(input) + "?rate=" + (20 << 2 * input) + "&follow=" + followed);
+      }
+      run.start(1 + random.nextInt(3));
+      int[] restarts = {2};
+      run.until(
+          "every result",
+          () -> {
+            run.commit();
+            if (random.nextInt(4) == 0 && restarts[0]-- > 0) {
+              run.start(1 + random.nextInt(3));
+            }
+            return run.committed.getOrDefault("seen0", List.of()).size() == ROWS;
+          });
+
+      assertThat(run.committed.get("seen0")).containsOnly("\"0 saw [1, 2]\"");
+    }
+  }
+
   @Test
-  void aTableThatAnUpgradeAddsIsLoadedBeforeMoreIsRead() throws Exception {
+  void aFollowedTableIsAwaitedOnlyOnce() throws Exception {
+    var code = new Wiring(List.of(new Table(List.of(1), false, List.of(0))));
+    Path in = write(0);
+    try (var run = new LocalPipeline(code, in + "?follow=true")) {
+      for (int input = 1; input < INPUTS; input++) {
+        run.otherInputs.put(name(input), write(input) + "?follow=true&rate=50");
+      }
+      run.start(2).until("a result", () -> !run.commit() && run.committed.containsKey("seen0"));
+      Files.writeString(dir.resolve(name(1)).resolve("b.jsonl"), "150\n".repeat(100_000));
+      Files.writeString(in.resolve("b.jsonl"), "50\n");
+
+      run.start(3)
+          .until("the last", () -> !run.commit() && run.committed.get("seen0").size() > ROWS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableThatAnUpgradeAddsIsLoadedBeforeMoreIsRead(boolean followed) throws Exception {
     var upgraded = new AtomicBoolean();
     PipelineDefinition code =
         pipeline -> {
@@ -186,7 +230,7 @@ class TableWaitTest {
       run.until(
           "idleness", () -> !run.commit() && run.gauge().idle() && run.gauge().events() == ROWS);
       upgraded.set(true);
-      run.otherInputs.put("rows", write(1) + "?rate=20");
+      run.otherInputs.put("rows", write(1) + "?rate=20&follow=" + followed);
       Files.writeString(in.resolve("b.jsonl"), "50\n");
       run.start(2).until("a result", () -> !run.commit() && run.committed.containsKey("out"));
 
@@ -194,12 +238,13 @@ class TableWaitTest {
     }
   }
 
-  @Test
-  void aTablesInputCanLetItsReadersGoAhead() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTablesInputCanLetItsReadersGoAhead(boolean followed) throws Exception {
     var code = new Wiring(List.of(new Table(List.of(1), false, List.of(0))));
     try (var run = new LocalPipeline(code, write(0).toString())) {
       for (int input = 1; input < INPUTS; input++) {
-        run.otherInputs.put(name(input), write(input) + "?rate=1&awaited=false");
+        run.otherInputs.put(name(input), write(input) + "?rate=1&awaited=false&follow=" + followed);
       }
       run.start(1).until("a result", () -> !run.commit() && run.committed.containsKey("seen0"));
 

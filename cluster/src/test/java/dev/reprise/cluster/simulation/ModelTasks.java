@@ -587,7 +587,8 @@ final class ModelTasks implements NodeShare {
         isSource(task) && task.index() == 0 ? coordinatorState(epoch, assignment.attempt()) : null,
         null,
         null,
-        false);
+        false,
+        null);
   }
 
   private void copyEarly(PublishedFile file, Checkpoint checkpoint) {

@@ -71,9 +71,7 @@ public final class ReadInFolder {
 
   /** Whether a source has never run, and has no snapshot but one that says what it owes. */
   static boolean isBeforeFirstEpoch(List<TaskSnapshot> restored) {
-    return restored.stream()
-        .allMatch(task ->
-            !task.readAgain().isEmpty() && task.positions().isEmpty() && task.deleted().isEmpty());
+    return restored.stream().allMatch(TaskSnapshot::precedesFirstEpoch);
   }
 
   private long growth(FileRead file) {

@@ -173,7 +173,8 @@ final class Followers implements AutoCloseable {
                     null,
                     null,
                     null,
-                    false))
+                    false,
+                    null))
             .toList();
     return this;
   }
@@ -374,7 +375,8 @@ final class Followers implements AutoCloseable {
                 null,
                 null,
                 null,
-                false);
+                false,
+                null);
         stepsSinceBarrier = 0;
         closed = output;
         output = new ArrayList<>();

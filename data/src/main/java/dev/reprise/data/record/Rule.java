@@ -92,8 +92,14 @@ public enum Rule {
   HELD_RECORDS(7),
   /** A side's only record stays in an interval join until the key is swept for the other side. */
   LONE_RECORDS(7),
-  /** A change to an object that a function got from a key's list or map, or put there, is stored. */
+  /**
+   * A change to an object that a function got from a key's list or map, or put there, is stored.
+   */
   CHANGED_ENTRIES(8),
+  /** An input also waits for what its tables' followed inputs have at the start. */
+  FOLLOWED_TABLE_WAIT(8),
+  /** A time that leaps some way past the clock may be refused, and snapshots say what is known. */
+  CLOCK_LEAPS(8),
 
   /**
    * Records that need their stamps wait until every channel has said whether it has input, and keep

@@ -468,7 +468,8 @@ class LongCollectionsTest {
     Sensors read = codec.read(new ByteReader(stored.toArray()));
 
     for (Object all : List.of(read.hashed, read.tree, read.sorted, read.list, read.linked)) {
-      Supplier<Object> item = () -> all instanceof Map<?, ?> it ? it.get(7) : ((List<?>) all).get(7);
+      Supplier<Object> item =
+          () -> all instanceof Map<?, ?> it ? it.get(7) : ((List<?>) all).get(7);
       var got = new FutureTask<>(item::get);
       var reader = new Thread(got);
       synchronized (EditedItems.of(all)) {

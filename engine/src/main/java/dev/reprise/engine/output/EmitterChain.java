@@ -71,7 +71,9 @@ public final class EmitterChain {
             : null;
     // SQL and hosted functions put back whatever they mean to store.
     this.storesChangedEntries =
-        start.follows(Rule.CHANGED_ENTRIES) && dataflow.planVersion() == 0 && !stage.state().isOfLibrary();
+        start.follows(Rule.CHANGED_ENTRIES)
+            && dataflow.planVersion() == 0
+            && !stage.state().isOfLibrary();
     // A pipeline from an earlier release goes on as it was until it is upgraded.
     this.rulesOfRefusals = Math.min(recorded.operator(start.operator()).rules(), start.rules());
     this.recordedState = recorded.operator(start.operator()).stateSchema();

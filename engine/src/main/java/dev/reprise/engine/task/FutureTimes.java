@@ -3,6 +3,8 @@ package dev.reprise.engine.task;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Refuses an event time that can't be right. A watermark never falls, so one such record would make
@@ -19,6 +21,9 @@ final class FutureTimes {
   private static final long RECENT = Duration.ofDays(365).toMillis();
 
   private static final long YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
+
+  private static final Pattern REFUSAL =
+      Pattern.compile("the event time (\\d{1,18}) is in the future");
 
   /** A replay of a whole epoch or a slice refuses only what production would have at any time. */
   LongSupplier clock = () -> YEAR_10000;
@@ -53,6 +58,12 @@ final class FutureTimes {
         "an earlier record has moved the watermark that '%s' feeds to %s, which is in the future, so the records of %s from %s on would be late. Mend or remove that record, or have the code give it another time, and go back to before it with `reprise upgrade --from-epoch`, or submit the pipeline anew. If the times are meant, call allowFutureTimes() on their input"
             .formatted(
                 input, Instant.ofEpochMilli(watermark), partition, Instant.ofEpochMilli(time)));
+  }
+
+  /** The time that a crash's exception refused, or {@link Long#MIN_VALUE} if it is no refusal. */
+  static long refusedIn(String exception) {
+    Matcher refusal = REFUSAL.matcher(exception);
+    return refusal.find() ? Long.parseLong(refusal.group(1)) : Long.MIN_VALUE;
   }
 
   static IllegalArgumentException refusal(long time) {

@@ -31,6 +31,8 @@ import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.ShortRows;
+import dev.reprise.store.manifest.SourceNotes;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +42,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes lines and keeps each partition's position and watermark. */
@@ -78,12 +81,18 @@ public final class SourceTask implements Task {
   private LongSupplier committed = () -> Long.MIN_VALUE;
   private @Nullable LongSupplier inForce;
 
-  /**
-   * A partition's first record, which lies in the future. Only its next can say if that is wrong.
-   */
+  /** A record that lies in the future. Only a later one can say if that is wrong. */
   private record Doubted(LogEntry.Lines line, long time) {}
 
+  /** By partition, its first record. */
   private final Map<Integer, Doubted> doubted = new HashMap<>();
+
+  /** The record whose leap is in doubt, while no barrier has passed it. */
+  private record Leaper(String partition, Doubted record, long followed) {}
+
+  private final boolean judgesLeaps;
+  private @Nullable ClockLeaps leaps;
+  private @Nullable Leaper leaper;
 
   /** Whether lines are being handled whose times alone decide the watermark. */
   private boolean readingAlone;
@@ -116,6 +125,7 @@ public final class SourceTask implements Task {
         eventTime == null || eventTime.allowsFutureTimes() || start.hasOldRules()
             ? null
             : new FutureTimes();
+    this.judgesLeaps = futureTimes != null && start.follows(Rule.CLOCK_LEAPS);
     this.anotherMayBeAhead =
         dataflow.stages().stream()
             .anyMatch(it ->
@@ -169,10 +179,32 @@ public final class SourceTask implements Task {
   }
 
   /** Has them checked against the recorded clock, for the record that production stopped at. */
-  public void refuseAsRecorded() {
+  public void refuseAsRecorded(String exception) {
+    if (judgesLeaps) {
+      leaps = ClockLeaps.after(exception, watermarkDelay);
+    }
     if (futureTimes != null) {
       futureTimes.clock = Redirected::currentTimeMillis;
     }
+  }
+
+  /** Has production look for times that are hours ahead, going on from the input's snapshots. */
+  public void judgeLeaps(
+      List<TaskSnapshot> restored,
+      Supplier<List<TaskSnapshot>> lastCommit,
+      Supplier<String> lastCrash) {
+    if (judgesLeaps) {
+      leaps = new ClockLeaps(System::currentTimeMillis, lastCommit, watermarkDelay);
+      leaps.restore(restored, lastCrash);
+    }
+  }
+
+  /** For its snapshot. A record that this commits can no longer be set aside. */
+  public SourceNotes notesAtBarrier(boolean loading) {
+    leaper = null;
+    return leaps == null
+        ? new SourceNotes(loading, false, null)
+        : new SourceNotes(loading, leaps.isLive(), leaps.doubted());
   }
 
   /** Gives the {@link #lastWatermark} that it had on another node. */
@@ -254,6 +286,11 @@ public final class SourceTask implements Task {
         inForce == null
             ? Long.MIN_VALUE
             : Math.max(EndOfInput.last(watermark), inForce.getAsLong());
+    ClockLeaps judge = chunk.then() == Then.UNORDERED || in.remaining() == 0 ? null : leaps;
+    if (judge != null) {
+      judge.begin(passed);
+    }
+    long reachedBefore = reached;
     for (int index = 0; in.remaining() > 0; index++) {
       long line = chunk.firstLine() + (spacing == null ? index : spacing.applyAsLong(index));
       int start = in.position();
@@ -279,6 +316,9 @@ public final class SourceTask implements Task {
         if (allowed + FutureTimes.LEAP < passed) {
           checkLate(name, allowed + watermarkDelay, passed);
         }
+        if (judge != null && judge.looksAt(allowed, reached)) {
+          judgeLeap(judge, name, chunk, start, line, allowed, passed);
+        }
         reached = Math.max(reached, allowed);
         sawATime |= !scripted || allowed + watermarkDelay != 0;
       }
@@ -290,7 +330,42 @@ public final class SourceTask implements Task {
       }
       outbox.endEvent();
     }
+    if (judge != null && reached > reachedBefore) {
+      judge.rose(reached);
+    }
     return reached;
+  }
+
+  private void judgeLeap(
+      ClockLeaps judge,
+      String name,
+      LogEntry.Lines chunk,
+      int start,
+      long line,
+      long allowed,
+      long passed) {
+    long time = allowed + watermarkDelay;
+    long before = precedent(chunk, partitionWatermark);
+    switch (judge.judge(allowed, before)) {
+      case NOTHING -> {}
+      case DOUBTFUL_LEAP -> leaper = new Leaper(name, doubted(chunk, start, line, time), before);
+      case WRONG_LEAP -> throw refused(name, doubted(chunk, start, line, time), before);
+      case MADE_LATE ->
+          throw leaper == null
+              ? FutureTimes.madeLate(time, Math.max(before, passed), operator.name(), name)
+              : refused(leaper.partition, leaper.record, leaper.followed);
+    }
+  }
+
+  private Doubted doubted(LogEntry.Lines chunk, int start, long line, long time) {
+    Bytes own = Bytes.of(new Bytes(in.array(), start, in.position()).toArray());
+    return new Doubted(chunk.part(start, line, own), time);
+  }
+
+  private EventFailed refused(String partition, Doubted wrong, long precedent) {
+    noteForCrash(wrong.line, precedent);
+    return failed(
+        partition, wrong.line, 0, wrong.line.firstLine(), FutureTimes.refusal(wrong.time));
   }
 
   private void countShortRow(String partition, int start, long line) {
@@ -352,8 +427,7 @@ public final class SourceTask implements Task {
 
   private void doubtFirst(LogEntry.Lines chunk, int start, long line, long time) {
     if (futureTimes != null && chunk.then() != Then.UNORDERED && futureTimes.isAhead(time)) {
-      Bytes own = Bytes.of(new Bytes(in.array(), start, in.position()).toArray());
-      doubted.put(chunk.partition(), new Doubted(chunk.part(start, line, own), time));
+      doubted.put(chunk.partition(), doubted(chunk, start, line, time));
     }
   }
 
@@ -365,8 +439,7 @@ public final class SourceTask implements Task {
         && futureTimes != null
         && !futureTimes.isAhead(time)
         && time < first.time - watermarkDelay - FutureTimes.LEAP) {
-      noteForCrash(chunk, allowed);
-      throw failed(name, first.line, 0, first.line.firstLine(), FutureTimes.refusal(first.time));
+      throw refused(name, first, allowed);
     }
   }
 

@@ -11,12 +11,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What each input waits for, so that its records find the broadcast tables loaded.
  *
- * <p>An input waits for whatever is bound to end on the way to a table that its records will meet.
- * It waits for nothing that could in turn be waiting for it, so every input gets its turn.
+ * <p>An input waits for whatever is bound to end on the way to a table that its records will meet,
+ * and for what the followed inputs there have at the start. It waits for nothing that could in turn
+ * be waiting for it, so every input gets its turn.
  */
 public final class TableWaits {
   private final Dataflow dataflow;
@@ -63,6 +65,27 @@ public final class TableWaits {
         awaited.add(loader);
       }
     }
+    return awaited;
+  }
+
+  /**
+   * The followed inputs that must first have given what they had at the start. Where two inputs
+   * would wait for each other, a wait for an end is kept.
+   *
+   * @param followed says of an input that won't end whether its table's readers wait for it
+   */
+  public Set<String> followedBefore(String input, Predicate<String> followed) {
+    Function<String, List<String>> wanted =
+        name ->
+            plan.isSource(name)
+                ? loadersMetBy(name).stream()
+                    .filter(it -> plan.isSource(it) && !ends(it) && followed.test(it))
+                    .toList()
+                : List.of();
+    Function<String, Collection<String>> step =
+        name -> Stream.concat(mayWaitFor(name).stream(), wanted.apply(name).stream()).toList();
+    Set<String> awaited = new TreeSet<>(wanted.apply(input));
+    awaited.removeIf(it -> reach(List.of(it), step).contains(input));
     return awaited;
   }
 

@@ -68,7 +68,8 @@ record EpochRun(
             null,
             null,
             null,
-            false));
+            false,
+            null));
   }
 
   /** Either number is {@link Wiring#NONE} if only the other side has the route. */

@@ -323,7 +323,8 @@ final class SourceRun extends TaskRun {
             was.coordinator(),
             was.shortRows(),
             null,
-            false));
+            false,
+            was.sourceNotes()));
   }
 
   @Override

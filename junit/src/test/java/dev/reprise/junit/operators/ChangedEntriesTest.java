@@ -147,7 +147,8 @@ class ChangedEntriesTest {
     Consumer<KeyState<Tally>> first = state -> state.get(MAP).put(1, new Tally());
     Consumer<KeyState<Tally>> second =
         state -> {
-          for (Tally held : List.of(state.set(new Tally()), requireNonNull(state.get(MAP).get(1)))) {
+          for (Tally held :
+              List.of(state.set(new Tally()), requireNonNull(state.get(MAP).get(1)))) {
             state.get(LIST).add(held);
             held.count++;
           }

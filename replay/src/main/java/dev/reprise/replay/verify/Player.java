@@ -305,9 +305,9 @@ public final class Player {
   }
 
   /** Has a crash's event meet the refusals that production's did. */
-  void refuseAsRecorded() throws CannotVerify {
+  void refuseAsRecorded(String exception) throws CannotVerify {
     if (task instanceof SourceTask source) {
-      source.refuseAsRecorded();
+      source.refuseAsRecorded(exception);
     }
     try {
       task.outbox().enforceLimits(replay.operator().ports(), opening.plan());

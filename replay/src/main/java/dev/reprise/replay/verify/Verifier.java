@@ -210,7 +210,7 @@ public final class Verifier implements AutoCloseable {
     Player before = player;
     player = new Player(code, opening, state, before, ScriptColumns::readAs);
     if (contents.crash() != null) {
-      player.refuseAsRecorded();
+      player.refuseAsRecorded(contents.crash().toString());
     }
     UnaryOperator<Cell> upgrade = before == null ? null : player.upgradeFrom(before);
     if (upgrade != null) {

@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  * Where a commit left an input, or an operator that loads a broadcast table, on all its tasks.
  *
  * @param ended whether it has given all that it ever will
+ * @param loaded if it is a followed input, whether it has given all that it had at the start
  * @param watermark the lowest of its tasks, or once it has ended the highest that any had
  * @param coordinator its coordinator's state, if it has one
  * @param cursors by partition, if it has a coordinator
  */
 public record InputProgress(
     boolean ended,
+    boolean loaded,
     long watermark,
     @Nullable CoordinatorState coordinator,
     Map<String, Cursor> cursors) {
@@ -54,6 +56,10 @@ public record InputProgress(
             input,
             new InputProgress(
                 ended,
+                ended
+                    || (state == null
+                        ? tasks.stream().noneMatch(TaskSnapshot::loadsTable)
+                        : state.loaded()),
                 ended ? IdleWatermark.highestIn(tasks) : lowest,
                 state,
                 state == null ? Map.of() : cursors(tasks)));

@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // Equal objects may stand for different entries.
 final class TrackedValues<V> extends EntryValues<V> {
-  /** A collection may be larger than memory, so past this half are stored and let go. Those from
-   * the start of the call stay, since a long loop may be adding to them. */
+  /**
+   * A collection may be larger than memory, so past this half are stored and let go. Those from the
+   * start of the call stay, since a long loop may be adding to them.
+   */
   private static final long MOST_BYTES = 32 << 20;
 
   private static final int BYTES_TO_TRACK_ONE = 128;

@@ -29,14 +29,18 @@ public final class Views {
   }
 
   /** The view that {@code field} promises. What it writes is stamped with {@code time}. */
-  public static Object of(StateField<?> field, PartTree tree, LongSupplier time, ChangedEntries changed) {
+  public static Object of(
+      StateField<?> field, PartTree tree, LongSupplier time, ChangedEntries changed) {
     var views = new Views(tree, time);
     return switch (field) {
-      case StateField.OfList<?> list -> views.new ListView<>(changed.valuesOf(tree, list.elementType(), time));
+      case StateField.OfList<?> list ->
+          views.new ListView<>(changed.valuesOf(tree, list.elementType(), time));
       case StateField.OfMap<?, ?> map ->
-          views.new MapView<>(Codecs.of(map.keyType()), changed.valuesOf(tree, map.valueType(), time));
+          views
+          .new MapView<>(Codecs.of(map.keyType()), changed.valuesOf(tree, map.valueType(), time));
       case StateField.OfSortedMap<?, ?> map ->
-          new SortedMapView<>(Codecs.of(map.keyType()), changed.valuesOf(tree, map.valueType(), time));
+          new SortedMapView<>(
+              Codecs.of(map.keyType()), changed.valuesOf(tree, map.valueType(), time));
       case StateField.OfTotal<?, ?> total -> views.new TotalView<>(total);
       case StateField.OfTimers<?> timers -> new TimerSet<>(tree, Codecs.of(timers.idType()));
     };

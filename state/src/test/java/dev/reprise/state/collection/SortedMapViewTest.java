@@ -50,7 +50,8 @@ class SortedMapViewTest {
   void aDecimalThatIsPutBackAtAnotherScaleIsTheSameKeyToAnIterator(boolean backwards, int scale) {
     var map =
         new SortedMapView<>(
-            Codecs.of(BigDecimal.class), new EntryValues<>(new PartTree(parts), Codecs.of(Integer.class), () -> 0));
+            Codecs.of(BigDecimal.class),
+            new EntryValues<>(new PartTree(parts), Codecs.of(Integer.class), () -> 0));
     List.of(1, 2, 3).forEach(n -> map.put(BigDecimal.valueOf(100L * n, 2), n));
     int sum = 0;
     for (var all = backwards ? map.descending().iterator() : map.iterator(); all.hasNext(); ) {
@@ -69,10 +70,20 @@ class SortedMapViewTest {
   @SuppressWarnings("unchecked")
   void iteratorsOfOtherCollectionsEditThemUnlessAnOldReleaseIsReplayed() {
     var list =
-        (ListState<Long>) Views.of(StateField.list("l", Long.class), new PartTree(parts), () -> 0, new ChangedEntries(_ -> false, () -> null));
+        (ListState<Long>)
+            Views.of(
+                StateField.list("l", Long.class),
+                new PartTree(parts),
+                () -> 0,
+                new ChangedEntries(_ -> false, () -> null));
     var tree = new PartTree(parts);
     var map =
-        (MapState<Long, Long>) Views.of(StateField.map("m", Long.class, Long.class), tree, () -> 0, new ChangedEntries(_ -> false, () -> null));
+        (MapState<Long, Long>)
+            Views.of(
+                StateField.map("m", Long.class, Long.class),
+                tree,
+                () -> 0,
+                new ChangedEntries(_ -> false, () -> null));
     for (long i = 0; i < 3; i++) {
       list.add(i);
       map.put(i, i);
@@ -102,7 +113,8 @@ class SortedMapViewTest {
       this.keys = keys;
       map =
           new SortedMapView<>(
-              Codecs.of(type), new EntryValues<>(new PartTree(parts), Codecs.of(Integer.class), () -> 0));
+              Codecs.of(type),
+              new EntryValues<>(new PartTree(parts), Codecs.of(Integer.class), () -> 0));
     }
 
     void run() {

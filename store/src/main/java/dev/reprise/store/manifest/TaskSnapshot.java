@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param runningMillis what the {@link RunningClock} said, if the task has clock timers or may have
  *     alarms
  * @param heldTime whether it was idle, but told its consumers to wait for it while it moved
+ * @param sourceNotes null if there are none
  */
 public record TaskSnapshot(
     String operator,
@@ -56,7 +57,8 @@ public record TaskSnapshot(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CoordinatorState coordinator,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShortRows shortRows,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long runningMillis,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean heldTime) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean heldTime,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SourceNotes sourceNotes) {
   public TaskSnapshot {
     deleted = deleted == null ? List.of() : deleted;
     readAgain = readAgain == null ? List.of() : readAgain;
@@ -76,7 +78,7 @@ public record TaskSnapshot(
       boolean drained) {
     this(
         operator, index, watermark, positions, runs, staged, events, late, drained, null, null,
-        null, 0, null, null, null, null, null, null, false);
+        null, 0, null, null, null, null, null, null, false, null);
   }
 
   @Override
@@ -97,6 +99,16 @@ public record TaskSnapshot(
   /** The objects that say what it has read of a followed folder. */
   public List<StoredObject> ledgerObjects() {
     return ledger == null ? forgotten() : ledger.runs().stream().map(Run::object).toList();
+  }
+
+  /** Whether it is a source's that has never run, and only says what that owes. */
+  public boolean precedesFirstEpoch() {
+    return !readAgain().isEmpty() && positions.isEmpty() && deleted().isEmpty();
+  }
+
+  /** Whether it is a source's that has yet to read what a broadcast table's readers wait for. */
+  public boolean loadsTable() {
+    return precedesFirstEpoch() || (sourceNotes != null && sourceNotes.loading());
   }
 
   /** Whether the barrier passed records that were waiting for its timers. */
@@ -140,7 +152,8 @@ public record TaskSnapshot(
         coordinator,
         shortRows,
         runningMillis,
-        heldTime);
+        heldTime,
+        sourceNotes);
   }
 
   /** The same, with its staged output in one of so many shares. */
@@ -169,7 +182,8 @@ public record TaskSnapshot(
         coordinator,
         shortRows,
         runningMillis,
-        heldTime);
+        heldTime,
+        sourceNotes);
   }
 
   public TaskSnapshot withRunningMillis(long millis) {
@@ -193,7 +207,8 @@ public record TaskSnapshot(
         coordinator,
         shortRows,
         millis,
-        heldTime);
+        heldTime,
+        sourceNotes);
   }
 
   public TaskSnapshot withRuns(List<Run> others) {
@@ -217,7 +232,8 @@ public record TaskSnapshot(
         coordinator,
         shortRows,
         runningMillis,
-        heldTime);
+        heldTime,
+        sourceNotes);
   }
 
   /** The same state in copies of its objects, as of an epoch in which the task did nothing. */
@@ -242,7 +258,8 @@ public record TaskSnapshot(
         coordinator,
         shortRows,
         runningMillis,
-        false);
+        false,
+        sourceNotes);
   }
 
   /** The task at the end of a further epoch, in which it did not run. */
@@ -267,7 +284,8 @@ public record TaskSnapshot(
         coordinator,
         shortRows,
         runningMillis,
-        false);
+        false,
+        sourceNotes);
   }
 
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */

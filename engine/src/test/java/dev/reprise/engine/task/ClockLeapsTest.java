@@ -1,0 +1,82 @@
+package dev.reprise.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.engine.task.ClockLeaps.Finding;
+import dev.reprise.store.manifest.SourceNotes;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClockLeapsTest {
+  private static final long MINUTE = 60_000;
+
+  private long now = 1_800_000_000_000L;
+  private long reached = Long.MIN_VALUE;
+  private final ClockLeaps leaps = new ClockLeaps(() -> now, List::of, 0);
+
+  private Finding read(long time) {
+    leaps.begin(reached);
+    Finding found = leaps.looksAt(time, reached) ? leaps.judge(time, reached) : Finding.NOTHING;
+    if (time > reached) {
+      reached = time;
+      leaps.rose(time);
+    }
+    return found;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 0, WRONG_LEAP",
+    "1, 4, WRONG_LEAP",
+    "1, -4, WRONG_LEAP",
+    "1, 40, NOTHING",
+    "1, -9000, DOUBTFUL_LEAP",
+    "20, 0, DOUBTFUL_LEAP"
+  })
+  void aLeapIsWrongAtOnceOnlyIfTimesKeptPaceWithTheClock(
+      int speed, int minutesAhead, Finding expected) {
+    long time = now + minutesAhead * MINUTE;
+    for (int i = 0; i < 30; i++) {
+      now += 200;
+      time += 200L * speed;
+      assertThat(read(time)).isIn(Finding.NOTHING, Finding.DOUBTFUL_LEAP);
+    }
+    assertThat(read(now + 60 * MINUTE)).isEqualTo(expected);
+  }
+
+  @Test
+  void aRefusedRecordStaysSoOnceTheClockHasPassedIt() {
+    long wrong = now - 60 * MINUTE;
+    var live =
+        new TaskSnapshot(
+            "in",
+            0,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            0,
+            false,
+            null,
+            null,
+            null,
+            0,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            false,
+            new SourceNotes(false, true, null));
+    leaps.restore(List.of(live), FutureTimes.refusal(wrong)::toString);
+
+    assertThat(read(wrong - 200 * MINUTE)).isEqualTo(Finding.NOTHING);
+    assertThat(read(wrong - 60 * MINUTE)).as("a gap").isEqualTo(Finding.NOTHING);
+    assertThat(read(wrong)).isEqualTo(Finding.WRONG_LEAP);
+  }
+}
