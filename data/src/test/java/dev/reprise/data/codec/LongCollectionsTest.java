@@ -475,7 +475,7 @@ class LongCollectionsTest {
       synchronized (EditedItems.of(all)) {
         reader.start();
         while (reader.getState() != Thread.State.BLOCKED) {
-          Thread.yield();
+          Thread.onSpinWait();
         }
         assertThat(all.toString()).isNotEmpty();
       }

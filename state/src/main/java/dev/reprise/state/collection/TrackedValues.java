@@ -28,7 +28,7 @@ final class TrackedValues<V> extends EntryValues<V> {
    */
   private static final long MOST_BYTES = 32 << 20;
 
-  private static final int BYTES_TO_TRACK_ONE = 128;
+  private static final long BYTES_TO_TRACK_ONE = 128;
 
   /** Up to so many are searched one by one. */
   private static final int FEW = 8;
