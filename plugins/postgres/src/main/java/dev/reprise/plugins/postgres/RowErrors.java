@@ -62,8 +62,9 @@ final class RowErrors {
 
   /** Whether an upsert has met a row which it had just written. */
   static boolean isOfOneRowTwice(SQLException failure) {
-    return failure instanceof PSQLException it
-        && it.getServerErrorMessage() instanceof ServerErrorMessage said
+    ServerErrorMessage said =
+        failure instanceof PSQLException it ? it.getServerErrorMessage() : null;
+    return said != null
         && "21000".equals(said.getSQLState())
         && "ExecOnConflictUpdate".equals(said.getRoutine());
   }
