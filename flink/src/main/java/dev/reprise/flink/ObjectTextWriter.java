@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import org.apache.flink.types.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +128,9 @@ final class ObjectTextWriter {
   private void write(@Nullable Object value, Sharing declared) {
     switch (value) {
       case null -> out.append("null");
-      case RowNames _ -> out.append("null"); // The row's type gives them again.
+      case RowNames _ when declared == Sharing.NONE -> out.append("null");
+      case Row it when (asKey || declared.rowNames != null) && RowNames.isMarked(it) ->
+          write(RowNames.byName(it), declared);
       case String it -> quote(it);
       case Long it -> out.append(it.longValue()).append('L');
       case Integer it -> out.append(it.intValue());

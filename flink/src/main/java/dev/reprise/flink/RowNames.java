@@ -1,14 +1,22 @@
 package dev.reprise.flink;
 
+import java.lang.reflect.Field;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The position of each field of a row's type, which Flink's serializer gives each row it makes. */
-@SuppressWarnings("serial") // It is never stored.
-final class RowNames extends LinkedHashMap<String, Integer> {
+@SuppressWarnings("serial") // It is stored as a map is.
+sealed class RowNames extends LinkedHashMap<String, Integer> {
+  /** Marks a row that was made by name, which as a key has another text than one by position. */
+  static final class MadeByName extends RowNames {}
+
+  private static final Field IN_ROW =
+      Objects.requireNonNull(ClassLayout.of(Row.class).fields.get("positionByName"));
+
   static RowNames of(String... names) {
     var positions = new RowNames();
     for (String name : names) {
@@ -31,6 +39,23 @@ final class RowNames extends LinkedHashMap<String, Integer> {
   }
 
   static Row rowOf(Row like, @Nullable Object[] values, RowNames type) {
-    return RowUtils.createRowWithNamedPositions(like.getKind(), values, type);
+    RowNames names = type;
+    if (like.getFieldNames(false) != null || isMarked(like)) {
+      names = new MadeByName();
+      names.putAll(type);
+    }
+    return RowUtils.createRowWithNamedPositions(like.getKind(), values, names);
+  }
+
+  static boolean isMarked(Row row) {
+    return ClassLayout.valueOf(IN_ROW, row) instanceof MadeByName;
+  }
+
+  /** A marked row in the form in which it was made. */
+  static Row byName(Row row) {
+    Row named = Row.withNames(row.getKind());
+    Objects.requireNonNull(row.getFieldNames(true))
+        .forEach(name -> named.setField(name, row.getField(name)));
+    return named;
   }
 }

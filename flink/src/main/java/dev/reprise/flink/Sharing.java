@@ -114,7 +114,7 @@ final class Sharing {
     return parts;
   }
 
-  /** A row keeps its values in an array or in a map. */
+  /** A row keeps its values in an array or in a map. Its type gives it its names again. */
   private static Sharing ofRow(RowTypeInfo row) {
     Map<String, Sharing> positions = new HashMap<>();
     for (int i = 0; i < row.getArity(); i++) {
@@ -124,7 +124,8 @@ final class Sharing {
         null,
         Map.of(
             "fieldByPosition", new Sharing(null, positions),
-            "fieldByName", new Sharing(null, Map.of())),
+            "fieldByName", new Sharing(null, Map.of()),
+            "positionByName", NONE),
         RowNames.of(row.getFieldNames()));
   }
 

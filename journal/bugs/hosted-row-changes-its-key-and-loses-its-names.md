@@ -1,0 +1,8 @@
+# A hosted row changed its key, and lost its names
+
+- **Found by** an independent check of the fix that gave rows their types' names, a model. No release had it.
+- **How it showed.** A `MapState` did not contain the keys that it listed, if they were rows made by name. After a job of 0.7.0 was built again, state under such keys started afresh. A row from broadcast state, or from an `Either`, threw when it was read by name.
+- **Cause.** Each copy made a row positional, while a fresh one stayed as it was made, so one key had two texts. The names were left out of every text, even where no type would give them again.
+- **Fix.** A copy remembers that its row was made by name, and is written so, as 0.7.0 wrote it. The names are left out only in keys and under a row's type. One text for all rows was rejected, since the keys of `keyBy` that 0.7.0 stored would not be found.
+- **Test.** `RowsTest`.
+- **Cost.** A small map for each copy of a row that was made by name. As in 0.7.0 and unlike on Flink, such a row is another key than one made by position. One with a field that was never set is another key than its copy.
