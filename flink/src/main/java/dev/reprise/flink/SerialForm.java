@@ -90,7 +90,7 @@ record SerialForm(String base64, List<@Nullable Object> parts) {
                   it.getClassName(), it.getMethodName(), it.getFileName(), it.getLineNumber()))
           .toArray(StackTraceElement[]::new);
     } else if (object instanceof SimpleDateFormat format) {
-      if (SHORT_YEAR.matcher(format.toPattern()).find()) {
+      if (SHORT_YEAR.matcher(format.toPattern().replaceAll("'[^']*'", " ")).find()) {
         throw NotHosted.because(
             "a SimpleDateFormat with a short year in a record or in state",
             "its century depends on when it was made, so make the field that holds it transient");

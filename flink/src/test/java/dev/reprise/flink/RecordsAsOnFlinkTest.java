@@ -273,6 +273,13 @@ public class RecordsAsOnFlinkTest {
   }
 
   @Test
+  void aLetterInQuotesIsNoShortYear() {
+    assertThat(textOf(new SimpleDateFormat("'day' D 'of' yyyy", Locale.ROOT))).isNotEmpty();
+    assertThatThrownBy(() -> textOf(new SimpleDateFormat("'day' D 'of' yy 'AD'", Locale.ROOT)))
+        .hasMessageContaining("short year");
+  }
+
+  @Test
   void anExceptionIsStoredWithoutTheFramesThatCalledTheJob() {
     Function<String, Exception> calledFrom =
         caller -> {
