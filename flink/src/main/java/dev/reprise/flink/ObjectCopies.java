@@ -66,6 +66,10 @@ record ObjectCopies(ClassLoader classes, Sharing sharing) {
       return RowNames.rowOf(row, values, how.rowNames);
     } else if (layout.kind == ClassLayout.Kind.ARRAY) {
       Object copy = Array.newInstance(layout.type.componentType(), Array.getLength(value));
+      if (layout.type.componentType().isPrimitive()) {
+        System.arraycopy(value, 0, copy, 0, Array.getLength(value));
+        return copy;
+      }
       for (int i = 0; i < Array.getLength(value); i++) {
         Object element = copy(Array.get(value, i), how.element(i), met, depth);
         if (element == HARD) {
