@@ -1,6 +1,8 @@
 package dev.reprise.flink;
 
 import java.lang.annotation.Annotation;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.util.Base64;
 import java.util.Queue;
 import java.util.Set;
@@ -12,6 +14,8 @@ import org.apache.flink.api.common.typeinfo.TypeInfo;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.java.typeutils.PojoTypeInfo;
+import org.apache.flink.api.java.typeutils.TypeExtractor;
 import org.apache.flink.core.memory.DataInputDeserializer;
 import org.apache.flink.core.memory.DataOutputSerializer;
 import org.apache.flink.types.Value;
@@ -47,8 +51,37 @@ final class OwnSerializer {
       return of(() -> Types.GENERIC(type));
     }
     return marksOf(type).anyMatch(it -> it == TypeInfo.class || it == Value.class)
-        ? of(() -> TypeInformation.of(type))
+            && !isOnlyDescribed(type)
+        ? of(() -> informationOf(type))
         : null;
+  }
+
+  /** A generic class with {@code Object} for each argument, since its factory may ask for them. */
+  private record OfObjects(Class<?> getRawType) implements ParameterizedType {
+    @Override
+    public Type[] getActualTypeArguments() {
+      return Stream.of(getRawType.getTypeParameters()).map(_ -> Object.class).toArray(Type[]::new);
+    }
+
+    @Override
+    public @Nullable Type getOwnerType() {
+      return getRawType.getDeclaringClass();
+    }
+  }
+
+  private static TypeInformation<?> informationOf(Class<?> type) {
+    return TypeExtractor.createTypeInfo(
+        type.getTypeParameters().length == 0 ? type : new OfObjects(type));
+  }
+
+  /** Whether Flink would write it as a POJO, with none of the job's serializers. */
+  private static boolean isOnlyDescribed(Class<?> type) {
+    try {
+      return informationOf(type) instanceof PojoTypeInfo<?> pojo
+          && !Sharing.of(type, () -> pojo).hasOwnSerializer();
+    } catch (RuntimeException | StackOverflowError _) {
+      return false; // That is reported only if a value needs the serializer.
+    }
   }
 
   /** Its annotations and interfaces, and those of all that it extends. */
