@@ -9,6 +9,7 @@ import java.util.Map;
 public final class Invoices implements PipelineDefinition {
   public record Line(String sku) {}
 
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Invoice(String payState, List<Line> lines, Map<String, String> tags, byte[] seal) {}
 
   @Override
