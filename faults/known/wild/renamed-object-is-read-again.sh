@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Under repeats=new, an S3 object is renamed after its epoch has committed.
 # Right: its line is not published twice. With CONTROL=1 the input has no such option, and asks.
+# Marks: race
 . "$(dirname "$(readlink -f "$0")")/../lib.sh"; . "$HERE/../wild/common.sh"
 start_minio bucket; build_copy; up 1
 s3() { curl -fsS --aws-sigv4 aws:amz:us-east-1:s3 -u "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "$@" >/dev/null || broken "no answer from S3"; }

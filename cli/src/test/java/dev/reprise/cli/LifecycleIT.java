@@ -103,14 +103,23 @@ class LifecycleIT {
     sell(3, Tills.REFUND);
     eventually("a crash", () -> history().crashes().getLast().operator().equals("till"));
 
+    Path second = PipelineJar.of(dir, Tills.Second.class);
+    assertThat(
+            shell
+                .run("upgrade", "tills", second, "--out", "counts=counts")
+                .exitedWith(Exit.USAGE)
+                .err())
+        .contains("Till.lastShop is gone", "--keep-state till");
     shell.ok(
         "upgrade",
         "tills",
-        PipelineJar.of(dir, Tills.Second.class),
+        second,
         "--out",
         "counts=counts",
         "--parallelism",
-        3);
+        3,
+        "--keep-state",
+        "till");
     expectAllReceipts();
     assertThat(Outputs.await(dir.resolve("counts"), 3)).containsExactly("1", "2", "3");
     assertThat(shell.ok("status", "tills").out()).contains("crash     over", "no refunds");
