@@ -175,13 +175,14 @@ class LifecycleIT {
         "--out",
         "counts=copy-counts",
         "--out",
-        "dead-letters=copy-dead");
+        "dead-letters=copy-dead",
+        "--keep-state=till");
     assertThat(Outputs.await(dir.resolve("copy"), again.size()))
         .containsExactlyInAnyOrderElementsOf(again);
 
-    assertThat(shell.run("upgrade", "tills", "--from-epoch", epoch).exitedWith(Exit.USAGE).err())
+    assertThat(shell.run("upgrade", "tills", "--from-epoch", epoch, "--keep-state=till").exitedWith(Exit.USAGE).err())
         .contains("receipts", "--republish");
-    shell.ok("upgrade", "tills", "--from-epoch", epoch, "--republish");
+    shell.ok("upgrade", "tills", "--from-epoch", epoch, "--republish", "--keep-state=till");
     receipts.addAll(List.copyOf(again));
     expectAllReceipts();
   }

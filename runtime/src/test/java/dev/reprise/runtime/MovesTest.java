@@ -232,7 +232,7 @@ class MovesTest {
     run.close();
     Files.write(in.resolve("a"), List.of("100"));
     Files.write(in.resolve("b"), List.of("100"));
-    run = new LocalPipeline(COUNTS, in + "?follow=true").moving(1).start(3);
+    run = new LocalPipeline(COUNTS, in + "?follow=true&copies=new").moving(1).start(3);
     run.moves().choice = UnaryOperator.identity();
     run.until("both", () -> watermark() == 99);
     run.moves().beforeTakeOver =
