@@ -167,7 +167,9 @@ class OmittedEventsTest {
     try (Recording other = record(dir.resolve("other"))) {
       var unused = new Answers().set(Map.of("second", "99"));
       assertThat(Recording.judge(chain, unused, null, other.wideChains()).verdict().toString())
-          .contains("cannot verify", "another run");
+          .startsWith("cannot verify")
+          // Timing decides in which of the other run's epochs the line is.
+          .containsAnyOf("another run", "has no output");
     }
   }
 
