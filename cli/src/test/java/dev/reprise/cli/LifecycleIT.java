@@ -180,7 +180,11 @@ class LifecycleIT {
     assertThat(Outputs.await(dir.resolve("copy"), again.size()))
         .containsExactlyInAnyOrderElementsOf(again);
 
-    assertThat(shell.run("upgrade", "tills", "--from-epoch", epoch, "--keep-state=till").exitedWith(Exit.USAGE).err())
+    assertThat(
+            shell
+                .run("upgrade", "tills", "--from-epoch", epoch, "--keep-state=till")
+                .exitedWith(Exit.USAGE)
+                .err())
         .contains("receipts", "--republish");
     shell.ok("upgrade", "tills", "--from-epoch", epoch, "--republish", "--keep-state=till");
     receipts.addAll(List.copyOf(again));

@@ -199,7 +199,7 @@ class RandomSpellingsTest {
                     },
                     kind == Kind.DOMAIN_OF_A_DOMAIN
                         ? "CREATE DOMAIN inner_name AS citext; CREATE DOMAIN outer_name AS"
-                              + " inner_name"
+                            + " inner_name"
                         : "",
                     kind.type)
             + (kind == Kind.CASELESS_INDEX ? "CREATE UNIQUE INDEX ON t (k COLLATE caseless);" : "")
