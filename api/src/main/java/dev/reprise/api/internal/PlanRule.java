@@ -51,6 +51,10 @@ public enum PlanRule {
       "a row from before the script's start leaves a keyed output when an update filters it out or"
           + " gives it another key there"),
 
+  /** Filters that lead from one change stream to one upsert table take retractions. */
+  ROWS_MOVE_BETWEEN_INSERTS(
+      3, "a row that an update takes from one INSERT's filter to another's stays in their table"),
+
   /** A regular join's results have dates on their way to an output with a key. */
   JOINS_DATE_THEIR_RESULTS(
       3, "with a lifetime, a joined row that is deleted no longer returns in an old form"),

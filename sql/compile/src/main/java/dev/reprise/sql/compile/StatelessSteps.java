@@ -95,7 +95,9 @@ record StatelessSteps(Translation translation) {
   /** The change stream whose upserts the step can filter as they are, or null. */
   private @Nullable Table filteredChanges(PlanStep.Calc calc) {
     PlanStep.Scan scan = Calcs.scanBeneath(calc);
+    KeyedOutput output = translation.keyedOutput();
     return scan != null
+            && (output == null || !output.sharesItsRows())
             && scan.table().changes() != Table.Changes.INSERTS
             && CurrentWatermark.callsIn(calc).isEmpty()
             && translation.settings().follows(PlanRule.FILTERS_KEEP_UPSERTS)

@@ -117,15 +117,19 @@ final class Translator implements Translation {
             .toList();
     split.forEach(it -> orderNeeds.add(it.steady()));
     split.forEach(it -> dateNeeds.add(it.steady()));
+    var rivals = new Rivals(split.stream().map(VaryingColumns::steady).toList(), identities);
     var keyed = new IdentityHashMap<InsertPlan, KeyedOutput>();
     for (VaryingColumns columns : split) {
       InsertPlan insert = columns.steady();
       var writer = new TableWriter("", insert.target(), this);
       if (!insert.key().isEmpty() && !writer.forgets()) {
-        boolean alone =
-            inserts.stream().filter(it -> it.target().equals(insert.target())).count() == 1;
         keyed.put(
-            insert, new KeyedOutput(UnseenNeeds.keepsKey(insert), writer.takesUpserts(), alone));
+            insert,
+            new KeyedOutput(
+                UnseenNeeds.keepsKey(insert),
+                writer.takesUpserts(),
+                rivals.isAlone(insert),
+                writer.takesUpserts() && rivals.sharesItsRows(insert)));
         unseenNeeds.add(insert, writer.takesUpserts());
       }
     }
@@ -381,10 +385,13 @@ final class Translator implements Translation {
   }
 
   private String identity(PlanStep step, @Nullable Set<Integer> upsertKey, boolean exact) {
+    KeyedOutput output = UnseenNeeds.passesOn(step) ? keyedOutputOf(step) : null;
     return identities.of(step)
         + upsertKey
         + (exact || !(step instanceof PlanStep.Calc))
-        + (UnseenNeeds.passesOn(step) && !keepsRows(step, upsertKey) ? keyedOutputOf(step) : null)
+        + (output != null && (output.sharesItsRows() || !keepsRows(step, upsertKey))
+            ? output
+            : null)
         + settings.zone()
         + settings.stateTtl();
   }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +42,8 @@ class EarlierRowsTest {
   private static final String FILES =
       "'connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json'";
   private static final String LIFETIME = "SET 'table.exec.state.ttl' = '1 min';";
+  private static final String TWO_FILTERS =
+      "INSERT INTO o SELECT * FROM t WHERE n = 1; INSERT INTO o SELECT * FROM t WHERE n = 2";
   private static final String REPEATS = "SET 'table.exec.source.cdc-events-duplicate' = '%s';";
 
   /** {@code terse} is whether some old rows have only their key. */
@@ -155,6 +158,44 @@ class EarlierRowsTest {
         TestPipeline.of(script(Input.TOPIC, false, "INSERT INTO o " + Query.FILTERED.text))) {
       test.send("t", debezium("c", 1, null, 0, 0), debezium("u", 2, 0, 0, 1));
       assertThat(test.send("t", debezium("d", 2, 0, null, 2)).messages("o")).isEmpty();
+    }
+  }
+
+  /** A deletion that waited for the new row could be read after another INSERT's copy of that. */
+  @Test
+  void filtersThatShareATableDeleteByTheOldRow() {
+    String inserts = TWO_FILTERS.replace("n = 2", "n >= 2");
+    try (var test = TestPipeline.of(script(Input.EXACT, false, inserts))) {
+      assertThat(test.send("t", debezium("u", 7, 2, 3, 0)).messages("o"))
+          .extracting(it -> it.value() == null)
+          .containsExactly(true, false);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TERSE_TOPIC", "TERSE_FOLDER"})
+  void twoFiltersPassOnADeletionThatHasOnlyItsKey(Input input) throws IOException {
+    try (var test = TestPipeline.of(script(input, false, TWO_FILTERS))) {
+      test.send("t", debezium("d", 7, null, null, 0));
+      assertThat(apply(test.messages("o"), new TreeMap<>(Map.of(7, 1)))).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE p LIKE o; INSERT INTO p SELECT * FROM u",
+        "CREATE TABLE p WITH ('topic' = 'p') LIKE o; INSERT INTO p SELECT * FROM t WHERE n = 1;"
+            + " INSERT INTO o SELECT * FROM u"
+      })
+  void aFilterInDoubtSparesAnotherInsertsRow(String others) {
+    SqlScript script =
+        script(
+            Input.TOPIC,
+            false,
+            "CREATE TABLE u LIKE t; " + others + "; INSERT INTO o SELECT * FROM t WHERE n = 1");
+    try (var test = TestPipeline.of(script)) {
+      assertThat(test.send("t", debezium("u", 7, null, 2, 0)).messages("o")).isEmpty();
     }
   }
 
