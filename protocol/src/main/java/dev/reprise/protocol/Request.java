@@ -151,8 +151,10 @@ public sealed interface Request {
               .toList());
     }
 
+    /** A command of release 0.7.0 has no mark, but lists an operator with state a second time. */
     public boolean keeps(String operator) {
-      return judged.contains(KEPT + operator);
+      return judged.contains(KEPT + operator)
+          || judged.indexOf(operator) != judged.lastIndexOf(operator);
     }
 
     public static Stream<String> withState(History history) {

@@ -100,6 +100,9 @@ class UpgradesTest {
     assertThat(Upgrades.refusal(upgrade(seen, other), now)).startsWith("in holds records");
     assertThat(Upgrades.refusal(upgrade(seen, other, "in"), now)).isNull();
     assertThat(Upgrades.refusal(upgrade(seen, SUBMISSION), now)).isNull();
+    var unmarked = new Request.Seen(seen.change(), "first", 1, 1, "first", List.of("in", "in"));
+    var ofOldCommand = new Request.Upgrade("next", unmarked, other, PLAN, List.of(), null);
+    assertThat(Upgrades.refusal(ofOldCommand, now)).isNull();
     History granted = after(now, new Entry.Upgraded("second", other, PLAN));
     assertThat(Upgrades.refusal(upgrade(granted, other), granted)).isNull();
   }
