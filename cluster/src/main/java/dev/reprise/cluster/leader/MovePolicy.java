@@ -242,6 +242,13 @@ final class MovePolicy {
     return context.now() < Math.min(upgradeBy, upgradeFreeAt + UPGRADE_PATIENCE_MILLIS);
   }
 
+  /** Ends no more attempts for a request that has been turned down. */
+  void forget(Request request) {
+    if (upgrade != null && request instanceof Request.Upgrade it && it.id().equals(upgrade.id())) {
+      upgrade = null;
+    }
+  }
+
   private Request.@Nullable Upgrade awaitedUpgrade(History history) {
     return upgrade != null
             && context.now() - upgradeAskedAt < UPGRADE_ASKED_MILLIS

@@ -125,9 +125,11 @@ final class WaitingRequests {
     waiting.removeIf(question -> {
       boolean current = current(question, history, verifiedAt);
       Reply reply = current ? refusal(question, history) : null;
-      if (reply == null && current && holds(question, history, tasksRun)) {
+      if (reply != null) {
+        moves.forget(question.request());
+      } else if (current && holds(question, history, tasksRun)) {
         reply = new Reply.Done(status.get());
-      } else if (reply == null && question.overdue()) {
+      } else if (question.overdue()) {
         reply =
             current
                 ? new Reply.Redirect(context.self)

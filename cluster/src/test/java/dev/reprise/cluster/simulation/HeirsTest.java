@@ -225,6 +225,23 @@ class HeirsTest {
   }
 
   @Test
+  void anUpgradeThatIsTurnedDownWhileItWaitsRestartsNothingMore() {
+    start(1, 3, 4);
+    long attempt = ledger.history().attempt();
+    rig.world.nodes.getLast().barrierDelayMillis = 500;
+    List<Reply> replies = begin(Planned.UPGRADE);
+    rig.time.run(100);
+
+    begin(Planned.RESCALE);
+    rig.timeUntil(() -> !replies.isEmpty());
+    rig.world.nodes.getLast().barrierDelayMillis = 0;
+    rig.time.run(10_000);
+
+    assertThat(replies).singleElement().isInstanceOf(Reply.Outdated.class);
+    assertThat(ledger.history().attempt()).isEqualTo(attempt + 1);
+  }
+
+  @Test
   void heirsLetGoOfAPipelineThatHasEnded() {
     start(1, 3, 4);
     assertThat(rig.world.nodes).anyMatch(node -> !node.disk.kept().isEmpty());
