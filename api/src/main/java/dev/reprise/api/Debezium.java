@@ -1,6 +1,6 @@
 package dev.reprise.api;
 
-import dev.reprise.api.connect.ColumnLimit;
+import dev.reprise.api.internal.decimal.Rescaling;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -76,7 +76,7 @@ public final class Debezium {
 
     @Override
     public byte[] toStored(BigDecimal number) {
-      BigDecimal scaled = ColumnLimit.rescaled(number, scale(), RoundingMode.UNNECESSARY);
+      BigDecimal scaled = Rescaling.to(scale(), number, RoundingMode.UNNECESSARY);
       if (scaled.scale() != scale()) {
         throw new ArithmeticException("no column can hold " + number);
       }

@@ -6,7 +6,7 @@ import dev.reprise.engine.task.WatermarkUse;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Frame;
-import dev.reprise.runtime.planning.StateChanges;
+import dev.reprise.runtime.planning.StateDifferences;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -146,7 +146,7 @@ public final class Comparability {
   private List<String> changesOf(String operator) {
     return is.script() != null && renames.containsValue(operator)
         ? List.of("this script has another operator in its place")
-        : StateChanges.of(operator, was, is);
+        : StateDifferences.of(operator, was, is);
   }
 
   /** Compares all that leads to an operator, back to the sources. */

@@ -1,5 +1,6 @@
 package dev.reprise.api.connect;
 
+import dev.reprise.api.internal.decimal.Rescaling;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -17,9 +18,6 @@ import java.util.function.BiConsumer;
  */
 public record ColumnLimit(
     List<String> path, Measure measure, BigDecimal above, BigDecimal below, String type) {
-  /** Far more than any column with a declared scale has. */
-  private static final int MOST_WHOLE_DIGITS = 10_000;
-
   /** What is asked of a value. All but the first let a null pass. */
   public enum Measure {
     NOT_NULL,
@@ -107,12 +105,7 @@ public record ColumnLimit(
    * with a huge exponent. So one that no column could hold comes back as it is, with its own scale.
    */
   public static BigDecimal rescaled(BigDecimal number, int scale, RoundingMode mode) {
-    long wholeDigits = (long) number.precision() - number.scale();
-    if (number.signum() == 0 || wholeDigits < -scale) {
-      // All numbers of one sign that are under a tenth of the last place round alike.
-      return BigDecimal.valueOf(number.signum(), scale + 2).setScale(scale, mode);
-    }
-    return wholeDigits > MOST_WHOLE_DIGITS ? number : number.setScale(scale, mode);
+    return Rescaling.to(scale, number, mode);
   }
 
   /** What {@link Measure#SECONDS} measures. */

@@ -34,7 +34,7 @@ final class AbsentColumns {
       } catch (IOException | RuntimeException _) {
         return; // Its task will stop at it, and say why.
       }
-      FieldPaths.visit(columns, (path, _) -> found.add(path));
+      ColumnPaths.visit(columns, (path, _) -> found.add(path));
       absent.removeAll(found);
     }
     if (!absent.isEmpty() && !found.isEmpty()) {

@@ -34,7 +34,7 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
   /** {@code wanted} are the fields of the type that reads the rows, whose texts count as chosen. */
   static TextFields of(List<Field> columns, List<Field> wanted, FileChoices choices) {
     Set<String> strings = new HashSet<>();
-    FieldPaths.visit(
+    ColumnPaths.visit(
         wanted,
         (path, type) -> {
           if (type.name() == TypeName.STRING) {
@@ -42,7 +42,7 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
           }
         });
     Set<String> text = new HashSet<>(choices.text());
-    FieldPaths.visit(
+    ColumnPaths.visit(
         columns,
         (path, type) -> {
           if (type.name() == TypeName.BYTES

@@ -90,7 +90,7 @@ record ScriptMeanings(
     return own.isEmpty() ? "none" : String.join(", then ", own);
   }
 
-  /** See {@link StateChanges#of}. */
+  /** See {@link StateDifferences#of}. */
   static List<String> changesOf(String operator, Scripted was, Scripted is) {
     Scripted.Part old = partOf(was, operator, false);
     Scripted.Part part = partOf(is, operator, false);

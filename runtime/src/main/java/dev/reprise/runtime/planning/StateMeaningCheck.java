@@ -212,7 +212,7 @@ public final class StateMeaningCheck {
   private void compareDescriptions(String name, Dataflow old) {
     boolean known =
         old.stage(name).state().isKnownInFull() && changed.stage(name).state().isKnownInFull();
-    StateChanges.of(name, old, changed).forEach(it -> note(known ? reasons : doubts, name, it));
+    StateDifferences.of(name, old, changed).forEach(it -> note(known ? reasons : doubts, name, it));
     Set<String> before = feeders(was.plan, name);
     Set<String> now = feeders(is.plan, name);
     if (!before.containsAll(now) && !now.containsAll(before)) {

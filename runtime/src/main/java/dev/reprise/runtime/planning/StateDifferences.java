@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Compares what two programs say that an operator's state means. It needs no record or store. */
-public final class StateChanges {
-  private StateChanges() {}
+public final class StateDifferences {
+  private StateDifferences() {}
 
   /**
    * Every reason why the later program might misread what the earlier one stored, in words that

@@ -10,8 +10,8 @@ import java.util.function.BiConsumer;
  * Names the fields within rows as a folder's options do: with dots between the names, nothing for a
  * list's items or a map's values, and {@code .key} for a map's keys.
  */
-final class FieldPaths {
-  private FieldPaths() {}
+final class ColumnPaths {
+  private ColumnPaths() {}
 
   /** Gives each path with the type of what it names, which is never a list or a map. */
   static void visit(List<Field> columns, BiConsumer<String, RowSchema.Type> visitor) {
