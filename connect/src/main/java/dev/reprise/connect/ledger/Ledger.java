@@ -49,7 +49,8 @@ import org.jspecify.annotations.Nullable;
  * x/ID/              the {@link Account} of a file that is not input
  * y/TRAITS/          the id of the last such file that had those traits
  * u/ID/              present once a file that has gone has accounted for another
- * b//PATTERN         the time up to which release 0.7.0 took files to be older than the input
+ * b//PATTERN         below level 8, the time up to which files are older than the input
+ * s/MILLIS/KIND      below level 8, the {@link Stray} verdict on a file of that kind and time
  * a//NAME            the time up to which release 0.7.0 had accounted for a log's archives
  * </pre>
  *
@@ -92,6 +93,12 @@ public final class Ledger implements AutoCloseable {
     /** It was passed over, and has grown since. This is never stored. */
     GROWN,
     /** It may have unread lines, but is no reason to stop. */
+    NAMED
+  }
+
+  /** Whether a file that is not input is named in {@code status}, as release 0.7.0 keeps that. */
+  public enum Stray {
+    CLEARED,
     NAMED
   }
 
@@ -295,6 +302,18 @@ public final class Ledger implements AutoCloseable {
   /** 0 if none was noted. */
   public long beginning(String pattern) throws IOException {
     return number(key('b', "", pattern));
+  }
+
+  public void noteBeginning(String pattern, long millis) {
+    put(key('b', "", pattern), millis);
+  }
+
+  public void noteStray(String kind, long millis, Stray verdict) {
+    put(key('s', millis, kind), verdict);
+  }
+
+  public @Nullable Stray stray(String kind, long millis) throws IOException {
+    return get(key('s', millis, kind), Stray.class);
   }
 
   public void noteTrace(String name, Trace trace) {

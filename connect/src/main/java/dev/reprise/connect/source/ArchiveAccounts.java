@@ -2,10 +2,12 @@ package dev.reprise.connect.source;
 
 import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.ledger.Ledger.Account;
+import dev.reprise.connect.ledger.Ledger.Stray;
 import dev.reprise.connect.ledger.Ledger.Verdict;
 import dev.reprise.connect.source.FolderListing.Entry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,26 @@ final class ArchiveAccounts {
     ledger.noteAccount(file.id().key(), new Account(verdict, file.length()));
     if (verdict != Verdict.NAMED) {
       ledger.noteBearer(file.length() + " " + file.modifiedMillis(), file.id().key());
+    }
+  }
+
+  /**
+   * Whether a node of either release named it below feature level 8, and nothing has ended that.
+   */
+  boolean wasNamed(String name, Entry file) throws IOException {
+    return ledger.stray(name, file.modifiedMillis()) == Stray.NAMED
+        || ledger.stray(ArchiveNames.stemOf(name), file.modifiedMillis()) == Stray.NAMED;
+  }
+
+  void noteNamed(String name, Entry file) {
+    ledger.noteStray(ArchiveNames.stemOf(name), file.modifiedMillis(), Stray.NAMED);
+  }
+
+  void endNotice(String name, Entry file) throws IOException {
+    if (wasNamed(name, file)) {
+      for (String kind : List.of(name, ArchiveNames.stemOf(name))) {
+        ledger.noteStray(kind, file.modifiedMillis(), Stray.CLEARED);
+      }
     }
   }
 

@@ -24,6 +24,11 @@ final class ArchiveNames {
     return COMPRESSED.matcher(name).replaceFirst("");
   }
 
+  /** Its last part without numbers and compression, by which release 0.7.0 knew its kind. */
+  static String stemOf(String name) {
+    return expanded(name.substring(name.lastIndexOf('/') + 1)).replaceAll("[-._]?[0-9]+", "");
+  }
+
   /** Whether it is compressed, or is an input's name and a number. */
   static boolean suggestsArchive(String name, FolderLister lister) {
     return isCompressed(name) || logsOf(name, lister).stream().anyMatch(it -> it.contains("."));
@@ -38,7 +43,8 @@ final class ArchiveNames {
         .orElse(logs.isEmpty() ? null : logs.getFirst());
   }
 
-  private static List<String> logsOf(String archive, FolderLister lister) {
+  /** Each input's name from which this one could be made. */
+  static List<String> logsOf(String archive, FolderLister lister) {
     int start = archive.lastIndexOf('/') + 1;
     String plain = expanded(archive.substring(start));
     boolean compressed = isCompressed(archive);

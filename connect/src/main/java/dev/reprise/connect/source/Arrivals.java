@@ -4,12 +4,16 @@ import dev.reprise.api.connect.Source.Status;
 import dev.reprise.connect.ledger.FileGeneration;
 import dev.reprise.connect.ledger.Ledger;
 import dev.reprise.connect.ledger.Ledger.Trace;
+import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.connect.source.FileAnswers.Feed;
 import dev.reprise.connect.source.FileAnswers.Replaced;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.LedgerSnapshot.Question;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,7 +22,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +39,14 @@ import org.slf4j.LoggerFactory;
  */
 final class Arrivals {
   private static final Logger LOG = LoggerFactory.getLogger(Arrivals.class);
+
+  /** How long a file is named that was written again and read on. */
+  private static final long NAMED_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private static final String READ_ON =
+      "was read, deleted and written again with more after the same bytes, so it is read on from"
+          + " where it was left. If its first records are new too, put them in a file of another"
+          + " name; if they always are, add repeats=new to the input's options";
 
   private static final String IN_PLACE =
       "was either touched, or overwritten with the bytes that were read from it";
@@ -98,6 +112,13 @@ final class Arrivals {
   private final Predicate<String> wasCompared;
 
   private final EqualFiles equalFiles;
+  private final Supplier<List<TaskSnapshot>> lastCommit;
+
+  /** Whether {@code replaced=grown} is only taken for granted, as below feature level 8. */
+  private final boolean presumesGrowth;
+
+  /** When each file that had been written again was read on by that presumption. */
+  private final Map<String, Long> readOnAt = new HashMap<>();
 
   /** The task's names that are new in the listing that is being judged. */
   Set<String> arriving = Set.of();
@@ -115,7 +136,8 @@ final class Arrivals {
       Predicate<String> wasCompared) {
     this.wasCompared = wasCompared;
     this.equalFiles = new EqualFiles(source);
-
+    this.lastCommit = means.lastCommit();
+    this.presumesGrowth = means.answers().replaced() != answers.replaced();
     this.planned = planned;
     this.namelessUntil = namelessUntil;
     this.source = source;
@@ -232,7 +254,7 @@ final class Arrivals {
   /** Records a file that has gone. */
   void left(String name, ReadSoFar read, long lines) throws IOException {
     waiting.remove(name);
-
+    readOnAt.remove(name);
     ledger.left(
         name, read.offset() == 0 ? null : read.generation(lines, source.gaveRecords(lines)));
   }
@@ -370,7 +392,10 @@ final class Arrivals {
         && !likeness.mayBePart()
         && ReadSoFar.of(last).from() == 0
         && !seen.readSuccessorOf(scan.name, ReadSoFar.of(last))) {
-
+      if (presumesGrowth) {
+        LOG.warn("{} in {} {}", scan.name, source.folder.url(), READ_ON);
+        readOnAt.put(scan.name, System.nanoTime());
+      }
       return last;
     }
     if (extended == null && !scan.hasRecords()) {
@@ -430,8 +455,34 @@ final class Arrivals {
       return askOfStart(questionOfStart(scan, shared, use, COPY + original), scan, file);
     }
     return asked != null && stands && (original != null || !hasPartedFrom(asked, listing))
-        ? askOfStart(asked, scan, file)
+        ? askOfStart(original == null ? widened(asked, scan, use) : asked, scan, file)
         : NEW;
+  }
+
+  /**
+   * A copy may have ended after the last listing that had its original, as when a file is moved.
+   */
+  private Question widened(Question asked, FileScan scan, Ledger.Use use) throws IOException {
+    if (source.remote || scan.length() == asked.length()) {
+      return asked;
+    }
+    String original = asked.reason().substring(COPY.length());
+    List<ReadSoFar> readings =
+        lastCommit.get().stream()
+            .flatMap(it -> Stream.concat(ReadInFolder.deleted(it), ReadInFolder.partitions(it)))
+            .filter(it -> RotatedName.logOf(it.name()).equals(original))
+            .map(ReadSoFar::of)
+            .toList();
+    long shared = asked.shared();
+    for (ReadSoFar read : readings) {
+      if (read.offset() > shared
+          && read.offset() <= scan.length()
+          && read.from() == 0
+          && read.startsFile(source.folder, scan.name)) {
+        shared = read.offset();
+      }
+    }
+    return shared == asked.shared() ? asked : questionOfStart(scan, shared, use, asked.reason());
   }
 
   /** Whether another file will ask of this one before any of it is read. No date shows that. */
@@ -579,6 +630,13 @@ final class Arrivals {
 
   List<Question> questions() {
     return waiting.values().stream().map(it -> it.question).filter(Objects::nonNull).toList();
+  }
+
+  void addNotices(Map<String, String> notices) {
+    readOnAt.values().removeIf(at -> System.nanoTime() - at > NAMED_NANOS);
+    for (String name : readOnAt.keySet()) {
+      notices.put(name, name + " in " + source.folder.url() + " " + READ_ON);
+    }
   }
 
   /** Asks the first question. */

@@ -720,6 +720,7 @@ final class FolderWatch {
     }
 
     arrivals.arriving = Set.of();
+    arrivals.addNotices(notices);
     if (renamedBatches != null) {
       renamedBatches.addNotices(listing, notices);
     }

@@ -7,6 +7,7 @@ import dev.reprise.connect.ledger.Ledger.Verdict;
 import dev.reprise.connect.ledger.RotatedName;
 import dev.reprise.connect.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,6 +94,10 @@ final class LogArchives {
   private final Predicate<String> owns;
   private final Arrivals arrivals;
   private final boolean onlyLogs;
+
+  /** Below feature level 8 no snapshot says that accounts are kept, so each attempt begins them. */
+  private final boolean beginsAgain;
+
   private final Map<String, Other> others = new TreeMap<>();
 
   /** The logs of all tasks, by the commits that this one has read. The latest are last. */
@@ -124,6 +130,7 @@ final class LogArchives {
     this.owns = owns;
     this.arrivals = arrivals;
     this.onlyLogs = means.answers().feed() == FileAnswers.Feed.LOGS;
+    this.beginsAgain = !Gate.ACCOUNTED_FILES.isOpenAt(means.level());
     learn(restored);
     accountedScope =
         restored.stream()
@@ -194,6 +201,9 @@ final class LogArchives {
           continue; // The next listing has it under its new name.
         }
       }
+      if (beginsAgain && file.named && !accounts.wasNamed(file.name, file.entry)) {
+        accounts.noteNamed(file.name, file.entry);
+      }
       file.judgedAt = listing.deep ? barriers : file.judgedAt;
     }
     if (!unread.isEmpty()) {
@@ -245,7 +255,7 @@ final class LogArchives {
 
   /**
    * Passes over the files that were there before the input. If that ran before it kept these
-   * accounts, those are the files that were written before its last line was.
+   * accounts, those are the files that were written before its last line was, and not named.
    */
   private boolean begin(FolderListing listing) throws IOException {
     if (!listing.deep) {
@@ -255,12 +265,19 @@ final class LogArchives {
         committed.values().stream()
             .mapToLong(Log::writtenAt)
             .reduce(ledger.beginning(source.choices.pattern()), Math::max);
+    if (beginsAgain && ledger.beginning(source.choices.pattern()) == 0) {
+      long latest =
+          listing.notInput().mapToLong(it -> it.getValue().modifiedMillis()).reduce(1, Math::max);
+      ledger.noteBeginning(source.choices.pattern(), Math.min(latest, System.currentTimeMillis()));
+    }
     boolean keptSome = scope(!onlyLogs).equals(accountedScope);
     for (var file : listing.notInput().toList()) {
       String name = file.getKey();
       String log = ArchiveNames.logOf(name, source.lister, listing);
       long until = Math.max(newest, log == null ? 0 : ledger.archivedUntil(log));
-      if (watches(name)
+      if (accounts.wasNamed(name, file.getValue())) {
+        accounts.note(file.getValue(), Verdict.NAMED);
+      } else if (watches(name)
           && (keptSome
               ? !ArchiveNames.suggestsArchive(name, source.lister)
               : newest == 0 || file.getValue().modifiedMillis() <= until)
@@ -287,6 +304,7 @@ final class LogArchives {
           && listing.withInodeOf(entry.id()).stream().noneMatch(listing.inputs::containsKey)) {
         if (source.lost.contains(name)) {
           accounts.passOver(name, entry);
+          accounts.endNotice(name, entry);
         }
         var file = new Other(name, entry, barriers);
         file.verdict = accounts.verdictOn(name, entry);
@@ -335,7 +353,7 @@ final class LogArchives {
     private final FolderListing listing;
     private final List<Log> gone;
     private final Set<String> cutShort = new TreeSet<>();
-    private final List<Log> justGone;
+    private final Set<Log> justGone;
     private final Map<String, String> unread;
     private final Map<Log, Other> archives = new LinkedHashMap<>();
     private final Map<Other, ArchiveScan> scans = new LinkedHashMap<>();
@@ -343,7 +361,7 @@ final class LogArchives {
     Search(FolderListing listing, List<Log> gone, List<Log> justGone, Map<String, String> unread) {
       this.listing = listing;
       this.gone = gone;
-      this.justGone = justGone;
+      this.justGone = new LinkedHashSet<>(justGone);
       this.unread = unread;
     }
 
@@ -404,13 +422,16 @@ final class LogArchives {
         boolean continues = source.gaveRecords(log.lines) && scan.continues(log.read);
         boolean mayHide =
             file.verdict == null
-                && justGone.contains(log)
                 && (scan.isUnreadable() || (scan.isBinary() && source.isText()))
+                && justGone.contains(log)
                 && (archive == null || !ArchiveNames.isCompressed(archive.name));
         if ((!continues && !mayHide) || (scan.isUnreadable() && scan.isBeingCompressed())) {
           continue;
         }
-        if (watches(file.name)
+        // Unless logs were declared, another name may be that of a bundle of files that were read.
+        if ((onlyLogs
+                || (watches(file.name)
+                    && ArchiveNames.logsOf(file.name, source.lister).contains(log.name)))
             && (continues || (onlyLogs && scan.isCompressed()))
             && !isAnotherTasks(file, listing)) {
           unread.put(
@@ -459,8 +480,11 @@ final class LogArchives {
     // Compressors keep a log's time of writing, which then shows that it got no more.
     List<Log> untouched =
         logs.stream().filter(it -> it.writtenAt() == file.entry.modifiedMillis()).toList();
+    List<String> namedAfter = ArchiveNames.logsOf(file.name, source.lister);
     for (Log log : untouched) {
-      if (ArchiveScan.recordsLength(source, file.name, file.entry.length(), log.read.offset())) {
+      // One program may write several logs of one length at one moment.
+      if (namedAfter.contains(log.name)
+          && ArchiveScan.recordsLength(source, file.name, file.entry.length(), log.read.offset())) {
         return log;
       }
     }
@@ -476,7 +500,10 @@ final class LogArchives {
         .orElse(null);
   }
 
-  private void settle(Other file, Verdict verdict) {
+  private void settle(Other file, Verdict verdict) throws IOException {
+    if (verdict != Verdict.NAMED) {
+      accounts.endNotice(file.name, file.entry);
+    }
     file.verdict = verdict;
     file.named = false;
     accounts.note(file.entry, verdict);

@@ -56,6 +56,21 @@ class CopiedFileTest {
         .isEqualTo(isNew ? "12123" : "123");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aRepeatCoversWhatWasCopiedAfterTheOriginalWasLastListed(int tasks) throws IOException {
+    Path original = Files.writeString(in.resolve("a"), "1\n2\n3\n");
+    run.start(tasks).readAll().commit();
+    Path copy = Files.writeString(in.resolve("b"), "1\n");
+    for (int epoch = 0; epoch < 5; epoch++) {
+      run.readAll().commit();
+    }
+    Files.writeString(copy, "2\n3\n4\n", APPEND);
+    FileClock.deleteOnceOlder(original);
+    run.readAll().commit().answer("b", false);
+    assertThat(run.readAll().commit().committed).containsExactly("1", "2", "3", "4");
+  }
+
   @Test
   void aFileThatOnlyStartsLikeAnotherIsReadOnceItDiffers() throws IOException {
     Files.writeString(in.resolve("a"), "1\n2\n");

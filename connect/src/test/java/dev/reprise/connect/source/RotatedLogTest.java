@@ -665,6 +665,68 @@ class RotatedLogTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void anArchiveThatWasNamedAtLevel7OutlastsLaterLines(int level) throws IOException {
+    try (var run = new Followers(in + "?follow=true&files=*.log&repeats=rotated")) {
+      run.level = 7;
+      write("app.log", "1\n");
+      run.start(1).readAll().commit();
+      write("b.log", "2\n");
+      compress("b.log", "day-1.gz");
+      write("app.log", "3\n");
+      run.readAll().commit().level = level;
+      isNamedUntilGivenUp(run.start(1), "day-1.gz");
+    }
+  }
+
+  @Test
+  void theFirstLogOfAnInputIsOwedAtLevel7() throws IOException {
+    try (var run = new Followers(in + "?follow=true&files=*.log&repeats=rotated")) {
+      run.level = 7;
+      run.start(1).readAll().commit();
+      write("app.log", "1\n");
+      compress("app.log", "app.log.1.gz");
+      stopsUntilGivenUp(run, "app.log.1.gz");
+    }
+  }
+
+  @Test
+  void aLongerFileThatIsReadOnAtLevel7IsNamed() throws IOException {
+    try (var run = new Followers(in + "?follow=true")) {
+      run.level = 7;
+      Path file = write("export", "1\n");
+      run.start(1).readAll().commit();
+      FileClock.deleteOnceOlder(file);
+      run.commit();
+      write("export", "1\n2\n");
+      assertThat(run.readAll().commit().problem()).contains("export in", "read on from where");
+    }
+  }
+
+  @Test
+  void aBundleOfFilesThatWereReadIsOnlyNamedIfNoLogsWereDeclared() throws IOException {
+    write("b.log", "2\n");
+    try (var run = follow("1\n", "ask")) {
+      write("_old/monday", "1\n2\n");
+      compress("_old/monday", "_old/monday.gz");
+      FileClock.deleteOnceOlder(in.resolve("app.log"));
+      FileClock.deleteOnceOlder(in.resolve("b.log"));
+      isNamedUntilGivenUp(run, "_old/monday.gz");
+    }
+  }
+
+  @Test
+  void aLogsTimeAndLengthDoNotExcuseTheArchiveOfAnother() throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      FileTime time = Files.getLastModifiedTime(in.resolve("app.log"));
+      Files.setLastModifiedTime(write("b.log", "2\n"), time);
+      compress("b.log", "b.log.1.gz");
+      FileClock.deleteOnceOlder(in.resolve("app.log"));
+      stopsUntilGivenUp(run, "b.log.1.gz");
+    }
+  }
+
   @Test
   void anArchiveThatIsGivenUpAtAStopHidesNoLaterOne() throws IOException {
     try (var run = follow("1\n", "rotated")) {
