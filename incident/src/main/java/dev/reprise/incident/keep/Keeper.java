@@ -225,6 +225,8 @@ public final class Keeper {
               shrunk,
               exact);
         }
+      } catch (CannotVerify e) {
+        throw events.lacks() == null ? e : new CannotVerify(e.getMessage() + "\n" + events.lacks());
       }
       List<String> textsLeft = List.of();
       if (!options.disguised.isEmpty()) {
@@ -248,7 +250,10 @@ public final class Keeper {
                 PipelineChoice.resolve(fixed.get(), parametersOf(small, scratch)).getClass(),
                 options.script(),
                 small.contents(),
-                Premise.of(List.of(parts.all().get(cut.part())), parts),
+                Premise.of(List.of(parts.all().get(cut.part())), parts)
+                    + (cut.real()
+                        ? ""
+                        : ", but for only some of the events, so a real run may give other values"),
                 shrunk.byState(),
                 shrunk.causes(),
                 shrunk.second(),

@@ -34,8 +34,9 @@ record Shrinker(
    * @param part the one that has its last event
    * @param spoils whether the fix changes any state there
    * @param unverified the operators of which it can approve nothing
+   * @param real whether the event that it is about gives the values that it has in a real run
    */
-  record Cut(Shrunk test, int part, boolean spoils, List<String> unverified) {}
+  record Cut(Shrunk test, int part, boolean spoils, List<String> unverified, boolean real) {}
 
   Shrinker allowingSilence() {
     return new Shrinker(buggy, fixed, true, scratch, progress);
@@ -72,7 +73,8 @@ record Shrinker(
           allowingSilence().confirm(new SubsetSearch.Found(file, null), fetched),
           0,
           false,
-          List.of());
+          List.of(),
+          true);
     }
     try (ChainParts parts = ChainParts.of(bundle, scratch)) {
       var suspects = new SuspectEvents(bundle.contents());
@@ -93,7 +95,12 @@ record Shrinker(
           test = allowingSilence().confirm(search.ofTheStateAlone(), fetched);
         }
         if (test != null) {
-          return new Cut(test, target.part(), suspects.spoilsIn(target.part()), ran.unverified());
+          return new Cut(
+              test,
+              target.part(),
+              suspects.spoilsIn(target.part()),
+              ran.unverified(),
+              test.second() != null || suspects.hasRealValues(target, test.after()));
         }
         Optional<Voice> silent = search.unwitnessed();
         if (silent.isPresent()) {

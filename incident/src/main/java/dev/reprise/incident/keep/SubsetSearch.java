@@ -30,6 +30,7 @@ record SubsetSearch(
     Shrinker versions,
     ChainParts whole,
     Excerpt excerpt,
+    SuspectEvents suspects,
     SuspectEvents.Target target,
     List<Demand> demands) {
   /** A test has up to so many events, if it then has the very output that the whole bundle gave. */
@@ -231,6 +232,7 @@ record SubsetSearch(
       Transcript after = Transcript.of(bundle, versions.fixed(), versions.scratch());
       if (after.thrown() != null
           || after.outputsOf(target.id().operator()).findAny().isEmpty()
+          || (exact && !suspects.hasRealValues(target, after))
           || ((exact || isUnsent()) && !evidence(after).equals(target.right()))) {
         return false;
       }

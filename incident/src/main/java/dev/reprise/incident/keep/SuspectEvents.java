@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,9 @@ final class SuspectEvents implements EventChanges.Listener {
   /** By operator, where the fix can send. */
   private final Map<String, Set<String>> routes = new HashMap<>();
 
+  /** By part and key, what the timers send that only the fix has. */
+  private final Map<List<Object>, Set<List<String>>> ofNewTimers = new HashMap<>();
+
   SuspectEvents(Contents contents) {
     this.focus = contents.output() == null ? null : EventId.of(contents.output());
   }
@@ -112,6 +116,9 @@ final class SuspectEvents implements EventChanges.Listener {
     }
     var place = new Excerpt.Place(event.log().epoch(), event.event().number());
     Bytes key = Bytes.of(event.event().key().toArray());
+    if (was == null && event.event().kind() == Event.Kind.TIMER) {
+      ofNewTimers.computeIfAbsent(List.of(part, key), _ -> new HashSet<>()).addAll(outputs(is));
+    }
     Set<Voice> voices = Voice.allOf(is);
     // A record that never came is the doing of an operator upstream.
     Set<Voice> silenced =
@@ -188,6 +195,19 @@ final class SuspectEvents implements EventChanges.Listener {
   /** Whether the fix leaves any key of a part with another state. */
   boolean spoilsIn(int part) {
     return all.stream().anyMatch(it -> it.part == part && it.spoils);
+  }
+
+  /**
+   * Whether what the fix does in a test has the target's values in the whole bundle. If it moves
+   * the target's timer, those are the values of one of the key's new timers.
+   */
+  boolean hasRealValues(Target target, Transcript test) {
+    List<List<String>> sent =
+        test.outputsOf(target.id.operator()).map(Transcript.Output::content).toList();
+    Set<List<String>> moved = ofNewTimers.getOrDefault(List.of(target.part, target.key), Set.of());
+    return target.dropped == Event.Kind.TIMER && !moved.isEmpty()
+        ? sent.stream().anyMatch(moved::contains)
+        : sent.containsAll(target.right);
   }
 
   Suspect at(Target target) {

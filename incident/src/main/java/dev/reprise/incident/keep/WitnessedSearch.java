@@ -41,7 +41,7 @@ record WitnessedSearch(
       int choices =
           tried.add(demands) ? needs.stream().mapToInt(it -> it.ways().size()).max().orElse(0) : 0;
       for (int choice = 0; choice < choices; choice++) {
-        var search = new SubsetSearch(versions, whole, excerpt, target, demands);
+        var search = new SubsetSearch(versions, whole, excerpt, suspects, target, demands);
         SortedMap<Integer, Excerpt.Wanted> wanted = wanted(needs, choice);
         List<Excerpt.Piece> pieces = read(wanted);
         SubsetSearch.Found found = search.among(pieces);
