@@ -70,6 +70,21 @@ class UnsoundReplaysIT {
     assertThat(approved()).contains("\"x\":12");
   }
 
+  @Test
+  void aFolderIsNotAnotherWhosePathEndsAlike() throws Exception {
+    String sum = "SELECT k, SUM(v)%s FROM t GROUP BY k";
+    Files.writeString(Files.createDirectories(dir.resolve("old/t")).resolve("a"), "z,z,7\n");
+    Path script = script("p.sql", "old/t", sum.formatted(""));
+    shell.ok("submit", script, "--name=p", "--parallelism=1", "--epoch=300ms");
+    Outputs.await(dir.resolve("out"), 1);
+    shell.ok("stop", "p");
+    String id = shell.ok("find", "p", "--match=z", "--json").json().getFirst().get("id").asText();
+    shell.ok("fetch", "p", "--chain", id, "-o", "p.bundle");
+
+    script("fix.sql", "t", sum.formatted(" + 1"));
+    assertRefused("production read t from");
+  }
+
   private void assertRefused(String... words) throws Exception {
     assertThat(shell.run("replay", "p.bundle", "--code=fix.sql").exitedWith(CANNOT_VERIFY).out())
         .contains(words);

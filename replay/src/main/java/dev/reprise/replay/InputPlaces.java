@@ -7,6 +7,8 @@ import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -74,9 +76,21 @@ public final class InputPlaces {
     UrlParts was = UrlParts.of(recorded).only(it -> !PARTS.contains(it));
     UrlParts is = UrlParts.of(wanted).only(it -> !PARTS.contains(it));
     String relative = is.place().replaceFirst("^(\\.\\.?/)+", "").replaceFirst("/+$", "");
-    if (was.place().replaceFirst("/+$", "").endsWith("/" + relative)) {
+    if (was.place().replaceFirst("/+$", "").endsWith("/" + relative)
+        && !areTwoFolders(was.place(), is.place())) {
       is = new UrlParts(was.place(), is.options());
     }
     return is.equals(was) || InputChange.between(was.toString(), is.toString()) == InputChange.NONE;
+  }
+
+  /** Only a machine that has both can tell. */
+  private static boolean areTwoFolders(String one, String other) {
+    try {
+      return Files.exists(Path.of(one))
+          && Files.exists(Path.of(other))
+          && !Files.isSameFile(Path.of(one), Path.of(other));
+    } catch (IOException | InvalidPathException _) {
+      return false;
+    }
   }
 }
