@@ -75,6 +75,37 @@ class UnsoundTrialsIT {
     assertThat(correct("--set=step=clean", "--keep-state=bill").out()).contains("clean is new");
   }
 
+  /** Time may run out before all captures are compared, and later ones have no part in the trial. */
+  @Test
+  void keysAreComparedInTheTriedEpochsFirst() throws Exception {
+    String crossing = "{\"id\":1,\"plate\":\"%s\",\"lorry\":false}\n";
+    Path in = Files.writeString(dir.resolve("in/a.jsonl"), "");
+    shell.ok(
+        "submit",
+        PipelineJar.of(dir, Tolls.class),
+        "--name=p",
+        "--parallelism=1",
+        "--epoch=300ms",
+        "--set=lorry=5",
+        "--in=crossings=in?follow=true",
+        "--out=bills=out");
+    int lines = 0;
+    for (String plate : new String[] {"tried", "tried", "later"}) {
+      Files.writeString(in, crossing.formatted(plate), APPEND);
+      Outputs.await(dir.resolve("out"), ++lines);
+    }
+    shell.ok("stop", "p");
+    String id =
+        shell.ok("find", "p", "--field=total=2", "--json").json().getFirst().get("id").asText();
+    String epoch = id.split("\\.")[3].substring(1);
+    assertThat(
+            shell
+                .run("try", "p", "--from-epoch=" + epoch, "--to-epoch=" + epoch, "--set=region=n")
+                .exitedWith(CANNOT_VERIFY)
+                .out())
+        .contains("had the key \"tried\"");
+  }
+
   @Test
   void aPartitionThatWasNotRecordedIsNotNull() throws Exception {
     Files.writeString(

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a {@link StateMeaningCheck} of new code to a pipeline's own captures. It only reads. */
 public final class CapturedMeanings {
+  private static final long ALL = Long.MAX_VALUE;
+
   private record Side(Path jar, Map<String, String> parameters, Plan plan) {}
 
   private CapturedMeanings() {}
@@ -76,7 +78,7 @@ public final class CapturedMeanings {
       Map<String, Long> tried = new TreeMap<>();
       refuse(
           refusal(
-              store, history, start, was, new Side(jar, parameters, plan), kept, repairs, tried));
+              store, history, start, was, new Side(jar, parameters, plan), kept, repairs, ALL, tried));
       return tried;
     } finally {
       Files.delete(oldJar);
@@ -103,18 +105,21 @@ public final class CapturedMeanings {
             new Side(jar, parameters, plan),
             kept,
             false,
+            ALL,
             new TreeMap<>()));
   }
 
   /**
    * Why a trial would misread the state at the start of an epoch, or null.
    *
+   * @param lastEpoch the trial's
    * @param triesRecords whether Java code is compared too, which takes seconds for each operator
    */
   public static @Nullable String againstTrial(
       Store store,
       History history,
       long epoch,
+      long lastEpoch,
       @Nullable Path jar,
       Map<String, String> changed,
       List<String> kept,
@@ -158,6 +163,7 @@ public final class CapturedMeanings {
               new Side(jar == null ? own : jar, parameters, plan),
               kept,
               true,
+              lastEpoch,
               new TreeMap<>());
       return refusal != null
           ? refusal
@@ -188,6 +194,7 @@ public final class CapturedMeanings {
       Side is,
       List<String> kept,
       boolean mendsTotals,
+      long lastTried,
       Map<String, Long> tried)
       throws IOException {
     List<String> carried =
@@ -213,7 +220,7 @@ public final class CapturedMeanings {
                   new StateMeaningCheck.Code(before, confinedBefore, was.parameters, was.plan),
                   new StateMeaningCheck.Code(after, confinedAfter, is.parameters, is.plan),
                   start.snapshots(),
-                  new CapturedSamples(store, history),
+                  new CapturedSamples(store, history, lastTried),
                   kept)
               .besides(unfit);
       if (mendsTotals) {

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +56,11 @@ final class CapturedSamples implements StateMeaningCheck.Samples {
 
   private History history;
 
-  CapturedSamples(Store store, History history) {
+  /** The epochs after this one come last, since a trial does not run them. */
+  private final long lastTried;
+
+  CapturedSamples(Store store, History history, long lastTried) {
+    this.lastTried = lastTried;
     this.store = store;
     this.history = history;
     lastEpoch = history.lastEpoch();
@@ -70,7 +75,9 @@ final class CapturedSamples implements StateMeaningCheck.Samples {
     for (int listings = 0; missed && listings < MOST_LISTINGS; listings++) {
       missed = false;
       history = manifest.refresh(history);
-      for (Epoch epoch : history.epochs().reversed()) {
+      List<Epoch> epochs = new ArrayList<>(history.epochs().reversed());
+      epochs.sort(Comparator.comparing(it -> it.number() > lastTried));
+      for (Epoch epoch : epochs) {
         if (epoch.status() != Epoch.Status.LISTED
             || !epoch.operators().contains(operator)
             || offered.contains(epoch.number())) {

@@ -113,7 +113,7 @@ public final class RepairCommand extends PipelineCommand {
       CapturedMeanings.check(
           store, history, options.jar(history), options.answers.read().parameters(), options.kept);
     }
-    String misreading = options.misreading(store, history, range.in(history).first());
+    String misreading = options.misreading(store, history, range.in(history));
     if (misreading != null) {
       throw new CannotVerify("can't repair: " + misreading);
     }

@@ -8,6 +8,7 @@ import dev.reprise.client.CodeFiles;
 import dev.reprise.client.TableShapes;
 import dev.reprise.client.Urls;
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.history.EpochRange;
 import dev.reprise.history.Trial;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.CodeFile;
@@ -134,10 +135,12 @@ final class SubjectOptions {
   }
 
   /** As {@link CapturedMeanings#againstTrial}. */
-  @Nullable String misreading(Store store, History history, long epoch) throws IOException {
+  @Nullable String misreading(Store store, History history, EpochRange.Chosen range)
+      throws IOException {
+    long epoch = range.first();
     String why =
         CapturedMeanings.againstTrial(
-            store, history, epoch, jar(history), answers.read().parameters(), kept, true);
+            store, history, epoch, range.last(), jar(history), answers.read().parameters(), kept, true);
     return why == null
         ? null
         : "this code would misread the state that epoch %s starts from. Start before there was any, or add --keep-state as for an upgrade, which says: %s"

@@ -81,7 +81,7 @@ public final class TryCommand extends PipelineCommand {
     var range = new EpochRange(options.from, to, options.fromEpoch, toEpoch, epochs);
     History history = Archive.open(store, name).history();
     Trial.checkNew(corrections);
-    String misreading = options.misreading(store, history, range.in(history).first());
+    String misreading = options.misreading(store, history, range.in(history));
     if (misreading != null && corrections != null) {
       throw new CannotVerify(misreading);
     }
