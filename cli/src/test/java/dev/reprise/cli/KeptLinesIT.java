@@ -50,7 +50,7 @@ class KeptLinesIT {
     for (int second = 0; second < 16; second++) {
       pay(second, second % 13 == 1 ? -20 : 300, false);
     }
-    String epoch = run().split("\\.")[3].substring(1);
+    String epoch = run().split("\\.", -1)[3].substring(1);
     shell.ok("fetch", "p", "--operator=visit", "--task=0", "--epoch=1.." + epoch, "-o", "p.bundle");
 
     assertThat(keep("refunds").exitedWith(0).out()).contains(NOT_REAL);

@@ -75,7 +75,9 @@ class UnsoundTrialsIT {
     assertThat(correct("--set=step=clean", "--keep-state=bill").out()).contains("clean is new");
   }
 
-  /** Time may run out before all captures are compared, and later ones have no part in the trial. */
+  /**
+   * Time may run out before all captures are compared, and later ones have no part in the trial.
+   */
   @Test
   void keysAreComparedInTheTriedEpochsFirst() throws Exception {
     String crossing = "{\"id\":1,\"plate\":\"%s\",\"lorry\":false}\n";
@@ -97,7 +99,7 @@ class UnsoundTrialsIT {
     shell.ok("stop", "p");
     String id =
         shell.ok("find", "p", "--field=total=2", "--json").json().getFirst().get("id").asText();
-    String epoch = id.split("\\.")[3].substring(1);
+    String epoch = id.split("\\.", -1)[3].substring(1);
     assertThat(
             shell
                 .run("try", "p", "--from-epoch=" + epoch, "--to-epoch=" + epoch, "--set=region=n")

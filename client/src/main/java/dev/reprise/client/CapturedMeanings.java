@@ -78,7 +78,15 @@ public final class CapturedMeanings {
       Map<String, Long> tried = new TreeMap<>();
       refuse(
           refusal(
-              store, history, start, was, new Side(jar, parameters, plan), kept, repairs, ALL, tried));
+              store,
+              history,
+              start,
+              was,
+              new Side(jar, parameters, plan),
+              kept,
+              repairs,
+              ALL,
+              tried));
       return tried;
     } finally {
       Files.delete(oldJar);

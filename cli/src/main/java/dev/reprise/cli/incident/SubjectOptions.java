@@ -140,7 +140,14 @@ final class SubjectOptions {
     long epoch = range.first();
     String why =
         CapturedMeanings.againstTrial(
-            store, history, epoch, range.last(), jar(history), answers.read().parameters(), kept, true);
+            store,
+            history,
+            epoch,
+            range.last(),
+            jar(history),
+            answers.read().parameters(),
+            kept,
+            true);
     return why == null
         ? null
         : "this code would misread the state that epoch %s starts from. Start before there was any, or add --keep-state as for an upgrade, which says: %s"
