@@ -6,10 +6,12 @@
 
 **Cause.** These fixes were tied to plan version 2, though they need nothing that version 1 has not stored.
 
-**Fix.** Once it is compiled again, such a script stops at an overflow, since the counts of carries may start at zero. A new operator notes when each key's latest change was sent, and stops the script if an older one from another file still stands at a barrier. A line that repeats the columns' names is passed over.
+**Fix.** Once it is compiled again, such a script stops at an overflow, since the counts of carries may start at zero. A new operator notes when each key's latest change was sent, and stops the script if an older one from another file still stands at a barrier.
 
-**Test.** `OverflowsTest.theFirstPlanVersionStopsTooAndItsStateCarriesOn`, `FolderChangesModelTest.theFirstPlanVersionStopsAtAnOlderChangeThatStaysLast` and a case in `formats.sql`.
+**Undone.** We also passed over each line that repeats the columns' names. A review by a model showed that this dropped a true row in the middle of a file, in silence. The script's code can't tell a file's first line from the others, and a stop at each such line would halt scripts that filter their headers out. So a header is a row in version 1, as before.
+
+**Test.** `OverflowsTest.theFirstPlanVersionStopsTooAndItsStateCarriesOn`, `FolderChangesModelTest.theFirstPlanVersionStopsAtAnOlderChangeThatStaysLast` and, for the row that looks like a header, a case in `formats.sql`.
 
 **Cost.** A time for each key of a folder of changes. The comparison with Flink lost its four questions about numbers that wrap, since no script does that now.
 
-**Left.** A `BIGINT` sum that has wrapped already looks like any other. The check of files knows only the changes since its upgrade. These still need version 2, and don't stop: a time with more digits than its column, a deletion in a temporal join, an empty aggregate of the user's own, and Parquet's text as bytes.
+**Left.** A `BIGINT` sum that has wrapped already looks like any other. The check of files knows only the changes since its upgrade, and it [stops for good](../../faults/known/sql/repeated-file-stops-plan-version-1-for-good.sh) at a file that repeats changes and takes over an epoch to read. These still need version 2, and don't stop: a CSV header, a time with more digits than its column, a deletion in a temporal join, an empty aggregate of the user's own, and Parquet's text as bytes.

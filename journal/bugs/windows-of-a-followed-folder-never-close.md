@@ -1,4 +1,4 @@
-# Windows over a followed folder never closed
+# Windows over a followed folder never close
 
 **Found by** the independent check of scripts, by a model.
 
@@ -6,8 +6,10 @@
 
 **Cause.** No partition of a script fell idle, as in Flink. But Flink is done with a file once it has read it, and here a file stays a partition.
 
-**Fix.** In plan version 3, such a file falls idle after a minute unless the script sets a timeout. A refusal was rejected, since one growing file works with no timeout. So was falling idle at once, which would make rows late in logs that grow side by side.
+**Still open,** with [a case](../../faults/known/sql/windows-of-a-followed-folder-never-close.sh). Set `table.exec.source.idle-timeout`.
 
-**Test.** `FollowedFolderTest`.
+**What was tried.** For a while such a file fell idle after a minute in plan version 3. A review by a model showed that a whole folder then fell idle, so a join of two folders dropped the slower one's rows as late. Lost rows are worse than windows that wait, and we undid it. A refusal was rejected, since one growing file works with no timeout. So was falling idle at once, which would make rows late in logs that grow side by side.
 
-**Cost.** Windows close up to a minute later than in Flink. A log that is quiet for longer may have late rows, which `'scan.watermark.idle-timeout' = '0 s'` prevents.
+**What a fix needs.** A file that has been read must stop holding back its own folder, while the folder as a whole never falls idle. An input's `idle` can't say that.
+
+**Test.** `FollowedFolderTest` checks that no file falls idle unless the script says so.

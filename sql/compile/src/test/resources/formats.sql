@@ -299,9 +299,12 @@ SELECT * FROM t;
 --> [2, null]
 --> [3, FALSE]
 
-CREATE TABLE t (name STRING, n INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
+CREATE TABLE t (a STRING, b STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv');
 SELECT * FROM t;
 -- plan version 1
--- in: Name,n
--- in: name,1
---> [name, 1]
+-- in: C,D
+-- in: A,B
+-- in: B,C
+--> [A, B]
+--> [B, C]
+--> [C, D]

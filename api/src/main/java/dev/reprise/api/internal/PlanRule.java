@@ -37,7 +37,8 @@ public enum PlanRule {
   TIMES_ARE_CUT(
       2, "a time is cut to its column's digits as it is read, where it used to keep more"),
   /** It names the columns in the stored plan, which release 0.6.0 would not heed. */
-  CSV_HEADERS(2, "a CSV file's header is always passed over, with any title above it"),
+  CSV_HEADERS(
+      2, "a CSV file's header is passed over with any title above it, where they used to be rows"),
   /** It names the columns in the folder's URL, which release 0.6.0 would refuse. */
   PARQUET_BYTES(
       2, "a BYTES column gets the UTF-8 of Parquet's text, which used to be decoded as Base64"),
@@ -62,9 +63,6 @@ public enum PlanRule {
   /** An operator that divides rows by another key takes and gives them with numbers. */
   ORDER_SURVIVES_SHUFFLES(
       3, "a key's rows stay in order through a deduplication, a join or an OVER by another key"),
-
-  /** A followed folder with a watermark and no idle timeout. Its URL has one. */
-  READ_FILES_FALL_IDLE(3, "a followed file that has been read no longer keeps every window open"),
 
   /** An argument that is no number, or that may vary. It is blank in a row that does not count. */
   FILTERS_GUARD_ALL_ARGUMENTS(

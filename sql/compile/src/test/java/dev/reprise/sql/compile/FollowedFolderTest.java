@@ -10,8 +10,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FollowedFolderTest {
   @ParameterizedTest
-  @CsvSource({", 60000ms", "5 s, 5000ms", "0 s, never"})
-  void aFileThatHasBeenReadStopsHoldingTheWatermark(String timeout, String idle, @TempDir Path dir)
+  @CsvSource({", never", "5 s, 5000ms", "0 s, never"})
+  void aFileFallsIdleOnlyIfTheScriptSaysSo(String timeout, String idle, @TempDir Path dir)
       throws IOException {
     String script =
         """

@@ -1,7 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -13,7 +11,6 @@ import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -55,21 +52,6 @@ final class CsvTableFormat implements TableFormat {
   @Override
   public String annotations(List<Field> columns) {
     return readsFiles && source.follows(PlanRule.CSV_HEADERS) ? "@MayHaveHeader " : "";
-  }
-
-  /**
-   * Where the reader is not told of headers, one is known by its cells. A lone cell may be a value.
-   */
-  @Override
-  public String isRow(RowClass wire, String record) {
-    if (!readsFiles || source.follows(PlanRule.CSV_HEADERS) || wire.fields().size() < 2) {
-      return "true";
-    }
-    return IntStream.range(0, wire.fields().size())
-        .mapToObj(it ->
-            "%s.equalsIgnoreCase(%s)"
-                .formatted(JavaSource.quote(wire.fields().get(it).name()), wire.get(record, it)))
-        .collect(joining(" && ", "!(", ")"));
   }
 
   @Override

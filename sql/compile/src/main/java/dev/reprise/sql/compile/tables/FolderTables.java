@@ -23,7 +23,6 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 /** The connector {@code filesystem}. */
 final class FolderTables implements TableConnector {
   private static final long LONGEST_INTERVAL_SECONDS = 999_999;
-  private static final Duration DEFAULT_IDLE = Duration.ofMinutes(1);
   private static final Pattern SIZE = Pattern.compile("([0-9]{1,9}) *([kmg]?)i?b?");
 
   @Override
@@ -79,13 +78,6 @@ final class FolderTables implements TableConnector {
           "source.monitor-interval", "is not supported for Parquet or with PARTITIONED BY");
     } else {
       query.put("follow", "true");
-      // Flink is done with a file once it has read it. Here it may grow, and stays a partition.
-      if (table.watermark() != null
-          && options.get(TableUrls.IDLE_TIMEOUT) == null
-          && settings.idleTimeout().isZero()
-          && settings.follows(PlanRule.READ_FILES_FALL_IDLE)) {
-        query.put("idle", DEFAULT_IDLE.toMillis() + "ms");
-      }
       if (every.toSeconds() > 1 && settings.follows(PlanRule.MONITOR_INTERVAL)) {
         query.put("every", Math.min(every.toSeconds(), LONGEST_INTERVAL_SECONDS) + "s");
       }

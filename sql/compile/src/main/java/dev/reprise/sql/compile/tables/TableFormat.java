@@ -41,11 +41,6 @@ interface TableFormat {
     return this;
   }
 
-  /** The condition that a wire record, which this code gives, is a row. */
-  default String isRow(RowClass wire, String record) {
-    return "true";
-  }
-
   /** Whether a wire record may leave out the fields that no query reads. */
   default boolean skipsFields() {
     return false;

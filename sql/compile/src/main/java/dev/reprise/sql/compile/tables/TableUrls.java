@@ -11,14 +11,11 @@ import java.util.TreeMap;
 
 /** What connectors share in making their URLs. */
 final class TableUrls {
-  static final String IDLE_TIMEOUT = "scan.watermark.idle-timeout";
-
   private TableUrls() {}
 
   /** As in Flink, no partition falls idle unless the script says so. */
   static String idle(TableOptions options, ScriptSettings settings) {
-
-    Duration own = options.duration(IDLE_TIMEOUT);
+    Duration own = options.duration("scan.watermark.idle-timeout");
     Duration timeout = own.isZero() ? settings.idleTimeout() : own;
     return timeout.isZero() ? "never" : timeout.toMillis() + "ms";
   }
