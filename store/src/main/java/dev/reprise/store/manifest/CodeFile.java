@@ -44,6 +44,10 @@ public record CodeFile(
     return new CodeFile(name, digest, urls, mended, its);
   }
 
+  CodeFile withoutMended() {
+    return new CodeFile(name, digest, urls, null, planVersion);
+  }
+
   @JsonIgnore
   public boolean isScript() {
     return name.endsWith(".sql");

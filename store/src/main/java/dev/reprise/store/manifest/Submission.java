@@ -118,7 +118,7 @@ public record Submission(
         ancestry,
         family,
         freshnessMillis,
-        file);
+        file == null ? null : file.withoutMended());
   }
 
   public Submission withAncestry(@Nullable Ancestry descent) {
