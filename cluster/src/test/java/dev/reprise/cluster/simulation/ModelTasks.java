@@ -143,6 +143,7 @@ final class ModelTasks implements NodeShare {
   private Set<String> capture;
   private long epoch;
   private long lastBarrier;
+  private long lastInjected;
   private long readAt;
   private int names;
   private boolean failed;
@@ -232,6 +233,14 @@ final class ModelTasks implements NodeShare {
 
   @Override
   public void inject(Barrier barrier) {
+    Violation.check(barrier.epoch() > lastInjected, "a barrier is injected once", barrier);
+    lastInjected = barrier.epoch();
+    ledger.owners.injected(assignment.attempt(), barrier);
+    meet(barrier);
+  }
+
+  /** Takes a barrier from the leader or from another node, whichever brings it first. */
+  private void meet(Barrier barrier) {
     if (barrier.epoch() <= lastBarrier) {
       return;
     }
@@ -260,7 +269,6 @@ final class ModelTasks implements NodeShare {
     if (!places.isEmpty()) {
       checkProgress(barrier);
     }
-    ledger.owners.injected(assignment.attempt(), barrier);
     ledger.barrier(barrier.epoch());
     ledger.heldEpoch = barrier.holds() ? epoch : ledger.heldEpoch;
     ledger.turningEpoch = barrier.holds() || barrier.moves() ? epoch : ledger.turningEpoch;
@@ -503,7 +511,7 @@ final class ModelTasks implements NodeShare {
     for (int other : new TreeSet<>(places)) {
       ModelTasks peer = ledger.owners.tasksIn(assignment.attempt(), other);
       if (peer.hasOnlyKeyedTasks() && node.world.network.joined(node.member, peer.node.member)) {
-        peer.later(0, () -> peer.inject(barrier));
+        peer.later(0, () -> peer.meet(barrier));
       }
     }
   }
