@@ -17,6 +17,13 @@ public interface Scripted {
   /** Before a join's name, it names the {@link Basis} of all the steps that its rows passed. */
   String ROWS_OF = "rows of ";
 
+  /**
+   * Before the name of a {@link Basis}, it names one whose digests also cover the places of columns
+   * in CSV, the branches of a union and the types of JSON_VALUE. A script of release 0.7.0 has
+   * none.
+   */
+  String EXACTLY = "exactly ";
+
   /** The name of the clock timers that only erase state whose lifetime has passed. */
   String EXPIRY_TIMERS = "expiry";
 

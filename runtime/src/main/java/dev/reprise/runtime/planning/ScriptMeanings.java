@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,10 @@ record ScriptMeanings(
           .formatted(onlyIn(old, now), onlyIn(now, old));
     }
     String rows = Scripted.ROWS_OF + join;
+    if (ScriptOutline.of(is).keepsAllRows(join)
+        && differExactly(was, is, rows, Scripted.Basis::meaning)) {
+      return "the rows that it keeps were chosen by other columns or types";
+    }
     String function =
         now.isEmpty()
             ? null
@@ -99,7 +104,8 @@ record ScriptMeanings(
     }
     Scripted.Basis had = was.bases().get(old.id());
     Scripted.Basis has = is.bases().get(part.id());
-    if (!basis(old, had, has).meaning().equals(basis(part, has, had).meaning())) {
+    if (!basis(old, had, has).meaning().equals(basis(part, has, had).meaning())
+        || differExactly(was, is, part.id(), Scripted.Basis::meaning)) {
       return List.of(
           "it or its input has another meaning (was: %s; now: %s)"
               .formatted(described(old, was, is), described(part, is, was)));
@@ -157,6 +163,7 @@ record ScriptMeanings(
     if (old != null
         && hasState
         && !(basis(old, had, has).meaning().equals(basis(part, has, had).meaning())
+            && !differExactly(was, is, part.id(), Scripted.Basis::meaning)
             && storedFields(before, part).equals(storedFields(after, part)))) {
       return ("%1$s can't carry on from its snapshot, since it or its input has another"
               + " meaning.\n"
@@ -169,7 +176,8 @@ record ScriptMeanings(
         && !kept.contains(part.name())
         && (old == null
             ? !byKey
-            : !basis(old, had, has).updates().equals(basis(part, has, had).updates()))) {
+            : !basis(old, had, has).updates().equals(basis(part, has, had).updates())
+                || differExactly(was, is, part.id(), Scripted.Basis::updates))) {
       return ("%1$s (%2$s) %3$s, so %4$s would retract rows that %1$s never had. To start %4$s"
               + " afresh too, rename it and add --drop %4$s. To go on all the same, add"
               + " --keep-state %4$s")
@@ -190,6 +198,13 @@ record ScriptMeanings(
       }
     }
     return null;
+  }
+
+  private static boolean differExactly(
+      Scripted was, Scripted is, String id, Function<Scripted.Basis, String> digest) {
+    Scripted.Basis had = was.bases().get(Scripted.EXACTLY + id);
+    Scripted.Basis has = is.bases().get(Scripted.EXACTLY + id);
+    return had != null && has != null && !digest.apply(had).equals(digest.apply(has));
   }
 
   /** What a part has that can be compared with another version of it. */

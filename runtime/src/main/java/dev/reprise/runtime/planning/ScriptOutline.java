@@ -146,13 +146,21 @@ record ScriptOutline(List<Block> blocks) {
    */
   List<String> choiceOfKeptRows(Block operator) {
     List<List<Feed>> sides = comparedBy(operator);
-    boolean both = operator.keeps.startsWith("all rows of") || operator.sides.size() == 1;
+    boolean both = keepsAllRows(operator.name);
     boolean right = KEEPS_A_TABLE.matcher(operator.keeps).lookingAt();
     return sides.stream()
         .skip(both ? 0 : right ? 1 : sides.size())
         .flatMap(List::stream)
         .flatMap(this::stepsOf)
         .toList();
+  }
+
+  /** Whether the operator compares tables, and keeps the rows of each with no bound. */
+  boolean keepsAllRows(String name) {
+    Block operator = stage(name);
+    return operator != null
+        && !comparedBy(operator).isEmpty()
+        && (operator.keeps.startsWith("all rows of") || operator.sides.size() == 1);
   }
 
   /** It leaves out the lines that change when another query begins to share a table or a step. */

@@ -1,14 +1,19 @@
 package dev.reprise.sql.compile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.Hashing;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.StepText;
+import dev.reprise.sql.plan.syntax.Statement;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -27,7 +32,8 @@ import org.apache.calcite.rex.RexNode;
 
 /**
  * Says what steps and their columns mean in terms of the tables' own columns, whatever a script
- * calls them. Upgrades compare these with what earlier releases gave, so their form is fixed.
+ * calls them. Upgrades compare these with what earlier releases gave, so their form is fixed. The
+ * {@link #exact} ones also tell apart what that form takes for equal.
  */
 final class Meanings {
   private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{32}");
@@ -42,10 +48,33 @@ final class Meanings {
   /** For each table's column whose times are cut as they are read, its meaning if they are not. */
   private final Map<String, String> uncut = new HashMap<>();
 
+  /** These same meanings, if they are the exact ones. */
+  private final Meanings exact;
+
   /** {@code isCut} says whether a table's times of a type are cut as they are read. */
   Meanings(Predicate<PlanStep> onlyAppends, Predicate<RelDataType> isCut) {
+    this(onlyAppends, isCut, false);
+  }
+
+  private Meanings(Predicate<PlanStep> onlyAppends, Predicate<RelDataType> isCut, boolean isExact) {
     this.onlyAppends = onlyAppends;
     this.isCut = isCut;
+    this.exact = isExact ? this : new Meanings(onlyAppends, isCut, true);
+  }
+
+  /** Each form of a text that is made of columns' meanings. */
+  Meaning of(Function<Meanings, String> text) {
+    String stored = text.apply(this);
+    return new Meaning(stored, stored, text.apply(exact));
+  }
+
+  /** Which rows a step has. Its exact form has every filter if {@code withAllFilters}. */
+  Meaning rows(PlanStep step, boolean withAllFilters) {
+    Meaning precise = exact.ownRows(step);
+    return new Meaning(
+        ownRows(step).whole(),
+        ownRows(step).needed(),
+        withAllFilters ? precise.whole() : precise.needed());
   }
 
   static String digest(String text) {
@@ -76,7 +105,50 @@ final class Meanings {
   /** What a step does to its input's columns. It is the same whichever rows reach the step. */
   String work(PlanStep step) {
     List<String> inputs = inputColumns(step);
-    return new StepText(inputs::get).of(step);
+    String text = new StepText(inputs::get).of(step);
+    return switch (step) {
+      case PlanStep.Calc it -> text + types(it.condition());
+      case PlanStep.Join it -> text + types(it.condition());
+      case PlanStep.TemporalJoin it -> text + types(it.condition());
+      default -> text;
+    };
+  }
+
+  /** The types that follow RETURNING, which an expression's text lacks. */
+  private String types(RexNode value) {
+    return Rex.parts(value)
+        .filter(it ->
+            exact == this
+                && it instanceof RexCall call
+                && call.getOperator().getName().equals("JSON_VALUE"))
+        .map(it -> " returning " + SqlTypes.text(it.getType()))
+        .collect(joining());
+  }
+
+  /** Where a column is among those that its format tells apart by their places alone. */
+  private String place(Table table, int column) {
+    TableOptions options = table.options();
+    String format = options.get("format", options.get("value.format", ""));
+    boolean inFiles = options.get("connector", "").equalsIgnoreCase("filesystem");
+    boolean byPlace =
+        format.equalsIgnoreCase("csv") || (format.equalsIgnoreCase("avro") && !inFiles);
+    List<Statement.Stored> cells =
+        table.stored().stream()
+            .filter(it -> it.metadataKey() == null)
+            .filter(it -> !table.partitionColumns().contains(it.name().text()))
+            .toList();
+    return exact == this && byPlace ? " at " + cells.indexOf(table.stored().get(column)) : "";
+  }
+
+  /** Which branch gives which value. Only the script's order tells those of one table apart. */
+  private String branches(PlanStep.Union union, int index) {
+    return exact != this
+            || union.inputs().stream().map(it -> columns(it).get(index)).distinct().count() == 1
+        ? ""
+        : union.inputs().stream()
+            .sorted(Comparator.comparing(it -> ownRows(it).needed()))
+            .map(it -> " " + columns(it).get(index) + " in " + ownRows(it).needed())
+            .collect(joining());
   }
 
   /**
@@ -134,16 +206,20 @@ final class Meanings {
                   + "."
                   + Objects.requireNonNullElse(
                       it.table().stored().get(it.columns().get(index)).metadataKey(),
-                      "." + field.name());
+                      "." + field.name())
+                  + place(it.table(), it.columns().get(index));
           case PlanStep.Calc it ->
-              Rex.text(it.values().get(index), inputs::get) + revision(it.values().get(index));
+              Rex.text(it.values().get(index), inputs::get)
+                  + revision(it.values().get(index))
+                  + types(it.values().get(index));
           case PlanStep.Union it ->
               it.inputs().stream()
-                  .map(in -> columns(in).get(index))
-                  .distinct()
-                  .sorted()
-                  .toList()
-                  .toString();
+                      .map(in -> columns(in).get(index))
+                      .distinct()
+                      .sorted()
+                      .toList()
+                      .toString()
+                  + branches(it, index);
           case PlanStep.Values _, PlanStep.Aggregate _, PlanStep.WindowAggregate _ ->
               index + " of " + work(step);
           default ->
@@ -177,18 +253,18 @@ final class Meanings {
   }
 
   /** Which rows a step has: every filter, join and grouping on their way. */
-  Meaning rows(PlanStep step) {
+  private Meaning ownRows(PlanStep step) {
     Meaning known = rows.get(step);
     if (known == null) {
       known =
           switch (step) {
             case PlanStep.Scan it -> Meaning.of(it.table().name());
-            case PlanStep.Normalize it when it.onlyCorrects() -> rows(it.input());
-            case PlanStep.Shared it -> rows(it.input());
-            case PlanStep.Calc it when it.condition().isAlwaysTrue() -> rows(it.input());
+            case PlanStep.Normalize it when it.onlyCorrects() -> ownRows(it.input());
+            case PlanStep.Shared it -> ownRows(it.input());
+            case PlanStep.Calc it when it.condition().isAlwaysTrue() -> ownRows(it.input());
             case PlanStep.Calc it when onlyAppends.test(it) ->
-                new Meaning(rows(it, Meaning::whole), rows(it.input()).needed());
-            default -> new Meaning(rows(step, Meaning::whole), rows(step, Meaning::needed));
+                new Meaning(rows(it, Meaning::whole), ownRows(it.input()).needed(), "");
+            default -> new Meaning(rows(step, Meaning::whole), rows(step, Meaning::needed), "");
           };
       rows.put(step, known);
     }
@@ -196,6 +272,6 @@ final class Meanings {
   }
 
   private String rows(PlanStep step, Function<Meaning, String> form) {
-    return abridged(work(step) + step.inputs().stream().map(this::rows).map(form).toList());
+    return abridged(work(step) + step.inputs().stream().map(this::ownRows).map(form).toList());
   }
 }

@@ -35,7 +35,7 @@ final class PipelineOutline {
   final Map<String, String> outputs = new TreeMap<>();
   private final Map<String, Scripted.Part> parts = new LinkedHashMap<>();
   private final Map<String, Scripted.Basis> bases = new LinkedHashMap<>();
-  private final Map<String, String> written = new TreeMap<>();
+  private final Map<String, Meaning> written = new TreeMap<>();
   private final StringBuilder text = new StringBuilder();
 
   private final Function<String, List<String>> functions;
@@ -56,7 +56,7 @@ final class PipelineOutline {
       String work,
       String state,
       List<Feed> feeds,
-      String meaning,
+      Meaning meaning,
       Meaning updates) {
     parts.put(
         name,
@@ -64,10 +64,10 @@ final class PipelineOutline {
             name,
             false,
             work + ", at " + place,
-            Meanings.digest(meaning + updates.whole()),
+            Meanings.digest(meaning.whole() + updates.whole()),
             updaters(feeds),
             Meanings.digest(updates.whole())));
-    bases.put(name, basis(meaning, updates.needed(), false));
+    addBases(name, meaning, updates, false);
     describe(
         "operator " + name,
         place,
@@ -90,9 +90,11 @@ final class PipelineOutline {
       outputs.put(name, url);
     }
     if (meaning != null) {
-      bases.put(
+      addBases(
           "output " + name,
-          basis("", written.merge(name, meaning.needed() + " ", String::concat), byKey));
+          Meaning.NONE,
+          written.merge(name, meaning.and(" "), Meaning::and),
+          byKey);
       parts.merge(
           "output " + name,
           new Scripted.Part(
@@ -117,8 +119,22 @@ final class PipelineOutline {
         PlanStep.concat(takes(List.of(feed)), List.of("writes " + changes)));
   }
 
-  /** Notes the user's functions that a join's rows have passed, in filters too. */
+  private void addBases(String id, Meaning meaning, Meaning updates, boolean byKey) {
+    Scripted.Basis basis = basis(meaning.needed(), updates.needed(), byKey);
+    bases.put(id, basis);
+    bases.put(
+        Scripted.EXACTLY + id,
+        new Scripted.Basis(
+            Meanings.digest(meaning.exact() + " " + updates.exact()),
+            Meanings.digest(updates.exact()),
+            List.of(),
+            List.of(),
+            byKey));
+  }
+
+  /** Notes the user's functions and the columns that a join's rows have passed, in filters too. */
   void addRowsOf(String join, Meaning rows) {
+    bases.put(Scripted.EXACTLY + Scripted.ROWS_OF + join, basis(rows.exact(), "", false));
     if (!functions.apply(rows.whole()).isEmpty()) {
       bases.put(Scripted.ROWS_OF + join, basis(rows.whole(), "", false));
     }

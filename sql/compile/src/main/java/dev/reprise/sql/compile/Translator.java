@@ -182,7 +182,7 @@ final class Translator implements Translation {
           "turn retractions into upserts",
           "each key's live rows",
           List.of(feed(rows)),
-          key + " of " + rows.row().accessors(),
+          Meaning.of(key + " of " + rows.row().accessors()),
           meaning);
       rows =
           flow(
@@ -209,7 +209,7 @@ final class Translator implements Translation {
           "end each key's changes with its live row",
           "each key's live rows",
           List.of(new PipelineOutline.Feed(given.text(), List.of())),
-          key + " of " + rows.row().accessors(),
+          Meaning.of(key + " of " + rows.row().accessors()),
           meaning);
       rows =
           flow(
@@ -238,25 +238,23 @@ final class Translator implements Translation {
         !mustMatch
             ? null
             : upserts
-                ? meanings
-                    .rows(query)
-                    .and(
-                        key.stream().map(meanings.columns(query)::get).toList()
-                            + writer.fittings(rows))
+                ? meanings.rows(query, false).and(keyColumns(query, key)).and(writer.fittings(rows))
                 : meaning.and(writer.fittings(rows)),
         upserts);
     return rows;
+  }
+
+  private Meaning keyColumns(PlanStep query, List<Integer> key) {
+    return meanings.of(it -> key.stream().map(it.columns(query)::get).toList().toString());
   }
 
   /** What must stay the same if a flow's retractions are to find the rows that it sent before. */
   private Meaning retractions(PlanStep step, RowFlow flow) {
     return flow.updates()
         ? meanings
-            .rows(step)
-            .and(
-                meanings.columns(step).toString()
-                    + settings.zone().normalized()
-                    + feed(flow).updatedBy())
+            .rows(step, false)
+            .and(meanings.of(it -> it.columns(step).toString()))
+            .and(settings.zone().normalized().toString() + feed(flow).updatedBy())
         : Meaning.NONE;
   }
 
@@ -594,16 +592,15 @@ final class Translator implements Translation {
     PlanStep step = frame.step;
     eventTimes.check(step, frame.flows);
     List<PipelineOutline.Feed> inputs = frame.flows.stream().map(this::feed).toList();
-    var meaning =
-        new StringBuilder(
-            meanings.work(step) + meanings.inputColumns(step) + settings.zone().normalized());
+    Meaning meaning =
+        meanings.of(it -> it.work(step) + it.inputColumns(step) + settings.zone().normalized());
     Meaning updates = Meaning.NONE;
     for (int i = 0; i < frame.inputs.size(); i++) {
       updates =
           updates.and(i == 0 ? "" : ", ").and(retractions(frame.inputs.get(i), frame.flows.get(i)));
       // Stored rows are read by their fields' names. An aggregate stores none.
       if (!(step instanceof PlanStep.Aggregate || step instanceof PlanStep.WindowAggregate)) {
-        meaning.append(frame.flows.get(i).row().accessors());
+        meaning = meaning.and(frame.flows.get(i).row().accessors().toString());
       }
     }
     for (var operator : frame.operators.entrySet()) {
@@ -614,10 +611,10 @@ final class Translator implements Translation {
           StepText.named(step),
           operator.getValue(),
           inputs,
-          meaning.toString(),
+          meaning,
           updates);
       if (step.inputs().size() > 1 || step instanceof PlanStep.Aggregate) {
-        outline.addRowsOf(name, meanings.rows(step));
+        outline.addRowsOf(name, meanings.rows(step, true));
       }
       inputs =
           List.of(new PipelineOutline.Feed(name, result.updates() ? List.of(name) : List.of()));

@@ -39,6 +39,9 @@ class ScriptUpgradeTest {
           SELECT COUNT(*) FILTER (WHERE price > 5) FROM bid | 5 | 6 | result-group
           SELECT COUNT(*) FROM bid GROUP BY TUMBLE(ts, INTERVAL '1' HOUR) | (*) | (price) | result-window
           SELECT a.price FROM bid a LEFT JOIN bid b ON a.item = b.item AND a.price < b.price | a.price < b.price | b.price < a.price | result-join
+          SELECT SUM(x) FROM (SELECT item, -price AS x FROM bid UNION ALL SELECT bidder, price FROM bid) GROUP BY item | -price AS x FROM bid UNION ALL SELECT bidder, price | price AS x FROM bid UNION ALL SELECT bidder, -price | result-group
+          SELECT SUM(CAST(JSON_VALUE(CAST(price AS STRING), '$' RETURNING INT) AS DOUBLE) + 1) FROM bid | G INT | G BIGINT | result-group
+          SELECT a.price FROM bid a JOIN bid b ON a.item = b.item AND JSON_VALUE(CAST(b.price AS STRING), '$' RETURNING INT) < 30.1 | G INT | G DOUBLE | result-join
           SELECT price FROM bid ORDER BY price LIMIT 2 | 2 | 3 | can't carry on
           SELECT COUNT(*) FROM (SELECT SUM(price) AS s FROM bid GROUP BY item) WHERE s > 5 | 5 | 50 | result-group-2
           SELECT s FROM (SELECT SUM(price) AS s FROM bid GROUP BY item) | SELECT s | SELECT MAX(s) | result-group would retract
@@ -61,6 +64,37 @@ class ScriptUpgradeTest {
     try (var test = running(query)) {
       assertThatThrownBy(() -> test.upgrade(SqlScript.of(BIDS + query.replace("50", "5"))))
           .hasMessageContaining("result-group would retract");
+    }
+  }
+
+  @Test
+  void aUnionsBranchesMayChangePlacesAndFilters() {
+    String query =
+        "CREATE TABLE ask LIKE bid; SELECT item, SUM(x) FROM (%s UNION ALL %s) GROUP BY item";
+    String sold = "SELECT item, price AS x FROM bid";
+    String bought = "SELECT bidder AS item, -price AS x FROM ask";
+    try (var test = running(query.formatted(sold, bought))) {
+      test.upgrade(SqlScript.of(BIDS + query.formatted(bought + " WHERE price > 1", sold)));
+      assertThat(test.sendLines("bid", BID).lines("result")).last().isEqualTo("+I[1, 60]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT COUNT(*) FROM trip GROUP BY src",
+        "SELECT a.id FROM trip a JOIN trip b ON a.id = b.id AND b.src = 'york'"
+      })
+  void aColumnOfCsvMeansItsPlace(String query) {
+    String script =
+        "CREATE TABLE trip (id INT, %s) WITH ('connector' = 'filesystem', 'path' = 'trip',"
+            + " 'format' = 'csv'); "
+            + query;
+    try (var test = TestPipeline.of(SqlScript.of(script.formatted("src STRING, dst STRING")))) {
+      test.sendLines("trip", "1,york,hull").run();
+      SqlScript swapped = SqlScript.of(script.formatted("dst STRING, src STRING"));
+      assertThatThrownBy(() -> test.upgrade(swapped)).hasMessageContaining("can't carry on");
+      test.upgrade(SqlScript.of(script.formatted("src STRING, dst STRING, km INT")));
     }
   }
 
