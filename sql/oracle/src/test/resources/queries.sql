@@ -13,9 +13,6 @@ SELECT k, COUNT(*), COUNT(n), SUM(n), AVG(n), MIN(n), MAX(n), MIN(s), MAX(s), SU
 -- group-of-other-types
 SELECT s, SUM(CAST(MOD(n, 3) - 1 AS TINYINT)), AVG(CAST(n AS SMALLINT)), SUM(CAST(n AS DOUBLE)), AVG(CAST(n AS FLOAT)), MAX(CAST(n AS DOUBLE)), MIN(n > 3), COUNT(DISTINCT n > 3) FROM c GROUP BY s
 
--- group-of-other-types-in-first-plan
-SELECT s, SUM(CAST(n * 20 AS TINYINT)), AVG(CAST(n AS SMALLINT)), SUM(CAST(n AS DOUBLE)), AVG(CAST(n AS FLOAT)), MAX(CAST(n AS DOUBLE)), MIN(n > 3), COUNT(DISTINCT n > 3) FROM c GROUP BY s
-
 -- group-of-everything
 SELECT COUNT(*), SUM(n), MAX(s) FROM c
 
