@@ -164,7 +164,7 @@ class TableWaitTest {
       for (int input = 1; input < INPUTS; input++) {
         boolean followed = input == 1 || random.nextBoolean();
         run.otherInputs.put(
-            name(input), write(input) + "?rate=" + (20 << 2 * input) + "&follow=" + followed);
+            name(input), write(input) + "?rate=" + (20 << (2 * input)) + "&follow=" + followed);
       }
       run.start(1 + random.nextInt(3));
       int[] restarts = {2};

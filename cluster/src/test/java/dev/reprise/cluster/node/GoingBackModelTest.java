@@ -137,7 +137,7 @@ class GoingBackModelTest {
     settle();
   }
 
-  private enum Mishap {
+  enum Mishap {
     BACKUP_OF_A_LATE_REPLICA,
     BACKUP_AFTER_A_FORK,
     BACKUP_AFTER_AN_AT_LEAST_ONCE_FORK,
