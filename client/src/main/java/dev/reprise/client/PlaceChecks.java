@@ -282,7 +282,7 @@ final class PlaceChecks {
               if (OutputPlaces.locate(url).mayBe(OutputPlaces.locate(ahead.url()))) {
                 refusals.put(
                     output,
-                    "%s has yet to publish all that it committed, so the place of '%s' can't be put back. Wait until it has, as `reprise status %1$s` shows, or send its output to a folder with `reprise upgrade %1$s --out %3$s=URL --redirect %3$s`"
+                    "%s has yet to publish all that it committed, so the place of '%s' can't be put back. Wait until it has, as `reprise status %1$s` shows, or send its output to a folder with `reprise upgrade %1$s --out %3$s=URL --redirect %3$s`. A fork of it would then write to that folder too, so name the place again in the fork's --out %2$s=URL"
                         .formatted(relative.pipeline(), output, ahead.output()));
               }
             });
