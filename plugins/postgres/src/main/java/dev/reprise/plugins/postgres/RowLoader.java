@@ -111,7 +111,8 @@ final class RowLoader {
   private boolean mayUpdate(Column column) throws SQLException {
     return !Sql.texts(
             connection,
-            "SELECT 1 WHERE has_column_privilege(?::oid, ?::text, 'UPDATE')",
+            "SELECT 1 FROM pg_attribute WHERE attrelid = ?::oid AND attname = ?::text AND"
+                + " attidentity <> 'a' AND has_column_privilege(attrelid, attnum, 'UPDATE')",
             table.oid(),
             column.name())
         .isEmpty();
@@ -214,7 +215,7 @@ final class RowLoader {
     stage(rows);
     if (deletes) {
       if (forms.triggered && !followsTriggers) {
-        metUnforeseenKey |= TriggeredKeys.mayMeanATidiedRow(connection, this, lastOfEachKey());
+        metUnforeseenKey |= TriggeredKeys.mayMeanAnotherRow(connection, this, lastOfEachKey());
       }
       Sql.run(connection, unsummed(deletedKeys()));
     }
@@ -230,6 +231,9 @@ final class RowLoader {
       try (Statement statement = connection.createStatement()) {
         ResultSet found = statement.executeQuery(summedUpsert());
         metUnforeseenKey |= found.next() && found.getBoolean(2);
+      }
+      if (forms.triggered && !followsTriggers && replaced.isEmpty()) {
+        metUnforeseenKey |= TriggeredKeys.mayHaveMetARow(connection, this, lastOfEachKey());
       }
     }
     if (spreads) {
@@ -335,7 +339,7 @@ final class RowLoader {
     }
     return "WITH reprise_rows AS (%s %s RETURNING %s AS reprise_hash%s) SELECT %s, %s FROM reprise_rows"
         .formatted(
-            upsert(lastOfEachKey() + " WHERE NOT reprise_deleted"),
+            upsert(replaced, lastOfEachKey() + " WHERE NOT reprise_deleted"),
             replaced.isEmpty() ? "" : "WHERE " + change("- " + hashOfRow()) + " IS NOT NULL",
             hashOfRow(),
             returned,
@@ -454,15 +458,28 @@ final class RowLoader {
     return "%s WHERE reprise_deleted AND %s".formatted(lastOfEachKey(), hasKeyOf("reprise_last"));
   }
 
+  /**
+   * What an upsert must set if it is to return each row that it meets. It is none if none may be.
+   */
+  List<Column> columnsToTouch() throws SQLException {
+    for (Column column : replaced.isEmpty() ? fit.key() : List.<Column>of()) {
+      if (mayUpdate(column)) {
+        return List.of(column);
+      }
+    }
+    return replaced;
+  }
+
   /** SQL that writes these rows, which come with a condition. */
-  String upsert(String rows) {
+  String upsert(List<Column> set, String rows) {
+    String source = replaced.isEmpty() ? "reprise_target" : "excluded";
     return "%s ON CONFLICT (%s) DO %s"
         .formatted(
             insertFrom(rows),
             key,
-            replaced.isEmpty()
+            set.isEmpty()
                 ? "NOTHING"
-                : "UPDATE SET " + each(replaced, "%1$s = excluded.%1$s", ", "));
+                : "UPDATE SET " + each(set, "%1$s = " + source + ".%1$s", ", "));
   }
 
   private String insertFrom(String rows) {

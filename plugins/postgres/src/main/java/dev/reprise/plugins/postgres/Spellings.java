@@ -105,6 +105,7 @@ final class Spellings {
       throws SQLException, IOException {
     keys.learnFromWrites();
     idle.or(keys.place(Map.of()));
+    keys.refuseUnseenWrites();
     List<TableRow> unplaced = new ArrayList<>();
     int[] turn = {0};
     for (Epoch epoch : idle.isEmpty() ? List.<Epoch>of() : given) {

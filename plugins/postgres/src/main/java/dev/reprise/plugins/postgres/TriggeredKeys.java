@@ -66,16 +66,47 @@ final class TriggeredKeys {
     return "the trigger %s may change keys".formatted(String.join(" or ", names));
   }
 
+  private static String hasRow(RowLoader loader) {
+    return "(SELECT true FROM %s reprise_target WHERE %s LIMIT 1)"
+        .formatted(loader.table.quoted(), loader.hasKeyOf("reprise_last"));
+  }
+
+  /** Whether the table has rows, but none with the key of one of these that meets the condition. */
+  private static boolean lacksAKey(
+      Connection connection, RowLoader loader, String rows, String condition) throws SQLException {
+    return !Sql.texts(
+            connection,
+            "SELECT 1 FROM %s WHERE %s AND EXISTS (SELECT FROM %s) AND %s IS NULL LIMIT 1"
+                .formatted(rows, condition, loader.table.quoted(), hasRow(loader)))
+        .isEmpty();
+  }
+
   /**
-   * Whether one of these deletions finds no row, but would in another case or without its spaces,
-   * under a trigger that mentions that column. No load has shown what triggers did to others' rows.
+   * Whether one of these rows, just written, may have met another under a changed key. An upsert
+   * with nothing to replace does not return such a row.
    */
-  static boolean mayMeanATidiedRow(Connection connection, RowLoader loader, String rows)
+  static boolean mayHaveMetARow(Connection connection, RowLoader loader, String rows)
+      throws SQLException {
+    return loader.fit.key().stream().anyMatch(TriggerText.of(connection, loader.table)::sets)
+        && lacksAKey(connection, loader, rows, "NOT reprise_deleted");
+  }
+
+  /**
+   * Whether one of these deletions finds no row, and may mean one that a trigger has given another
+   * key. No load has shown what triggers did to others' rows.
+   */
+  static boolean mayMeanAnotherRow(Connection connection, RowLoader loader, String rows)
+      throws SQLException {
+    return loader.fit.key().stream().anyMatch(TriggerText.of(connection, loader.table)::rewrites)
+        ? lacksAKey(connection, loader, rows, "reprise_deleted")
+        : mayMeanATidiedRow(connection, loader, rows);
+  }
+
+  /** It would find one in another case or without its spaces, and a trigger mentions the column. */
+  private static boolean mayMeanATidiedRow(Connection connection, RowLoader loader, String rows)
       throws SQLException {
     List<Column> key = loader.fit.key();
-    String hasRow =
-        "(SELECT true FROM %s reprise_target WHERE %s LIMIT 1)"
-            .formatted(loader.table.quoted(), loader.hasKeyOf("reprise_last"));
+    String hasRow = hasRow(loader);
     for (Column text : key.stream().filter(it -> it.category().equals("S")).toList()) {
       String tidied =
           TIDYINGS.stream()
@@ -115,6 +146,7 @@ final class TriggeredKeys {
     // The rows pass one by one, and a setting carries each one's turn past the triggers.
     String upsert =
         loader.upsert(
+                loader.columnsToTouch(),
                 """
                 (SELECT * FROM %s k WHERE reprise_turn >= ? AND reprise_turn < ? AND NOT reprise_deleted
                   AND (SELECT true FROM %1$s e WHERE e.reprise_key = k.reprise_key AND e.reprise_turn > k.reprise_turn
@@ -142,6 +174,22 @@ final class TriggeredKeys {
                       to)));
       Sql.run(connection, "ROLLBACK TO keys; RELEASE keys");
       record(answers);
+    }
+  }
+
+  /**
+   * Throws if a row that is still unknown may have met another, which its upsert could not show.
+   */
+  void refuseUnseenWrites() throws SQLException {
+    String unknown =
+        "NOT reprise_deleted AND NOT EXISTS (SELECT FROM %s e WHERE e.reprise_key = reprise_last.reprise_key AND e.reprise_known)"
+            .formatted(StoredKeys.TABLE);
+    if (loader.columnsToTouch().isEmpty()
+        && lacksAKey(connection, loader, StoredKeys.TABLE + " reprise_last", unknown)) {
+      throw new SQLException(
+          blame(notes.own())
+              + ", and nothing shows which row a key names unless this user may update the key's"
+              + " columns. Grant UPDATE on them, or give keys as the table stores them");
     }
   }
 

@@ -42,6 +42,7 @@ class TriggeredKeysTest {
 
   private static PostgresServer server;
   private long epoch;
+  private String user = "postgres";
 
   private static RowSchema.Field field(String name, TypeName type) {
     return new RowSchema.Field(name, RowSchema.Type.of(type), false);
@@ -78,12 +79,12 @@ class TriggeredKeysTest {
         Arrays.<@Nullable Object>asList(k, d, v));
   }
 
-  private static Sink sink() {
+  private Sink sink() {
     return new PostgresConnector()
         .sink(
             new Address(
                 "127.0.0.1:" + server.port() + "/postgres/t",
-                Map.of("user", "postgres"),
+                Map.of("user", "postgres", "options", "-c role=" + user),
                 "p",
                 "out"));
   }
@@ -189,6 +190,77 @@ class TriggeredKeysTest {
     assertRefused(row(" Ann", 0, null));
     server.sql("DELETE FROM t");
     assertThat(publish(row(" Ann", 0, null))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NEW.k = 'x' || NEW.k",
+        "-- Keeps digits apart.\n new.\"k\" := replace(new.k, '-', '')",
+        "IF NEW.v > 0 THEN NEW.k := md5(lower(NEW.k)); END IF",
+        "SELECT reverse(NEW.k) INTO NEW.k",
+        "DECLARE old_k text = NEW.k; BEGIN NEW.k = 'x' || old_k; END",
+        "NEW = jsonb_populate_record(NEW, jsonb_build_object('k', 'x' || NEW.k))"
+      })
+  void aDeletionThatATriggerMayHaveRenamedIsRefusedBeforeAnyKeyHasChanged(String trigger)
+      throws IOException {
+    create("t", trigger);
+    assertThat(publish(row("a-b", 0, null))).isEmpty();
+    server.sql("INSERT INTO t VALUES ('a-b', 0, 1)");
+    assertRefused(row("a-b", 0, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NEW.k := coalesce(NEW.k, 'none')",
+        "IF NEW.k IS NULL THEN NEW.k = 'none'; END IF",
+        "IF NEW.k = 'none' THEN RAISE 'bad key %', NEW.k; END IF",
+        "NEW.v = length(NEW.k) / length(NEW.k) /* NEW.k = 'x' || NEW.k; */"
+      })
+  void aTriggerThatOnlyReadsOrFillsAKeyLetsADeletionFindNoRow(String trigger) throws IOException {
+    create("t", trigger);
+    server.sql("INSERT INTO t VALUES ('a', 0, 1)");
+    assertThat(publish(row("b", 0, null))).containsExactly("a|0|1");
+  }
+
+  /** Each change is an epoch, which writes a key or with a minus deletes it. */
+  private List<String> publishKeysAlone(String changes) throws IOException {
+    var schema = new RowSchema(SCHEMA.columns().subList(0, 2), SCHEMA.key());
+    for (String change : changes.split(" ")) {
+      String k = change.replace("-", "");
+      var kind = k.equals(change) ? TableRow.Change.UPSERT : TableRow.Change.DELETE;
+      var part =
+          new RandomSpellingsTest.Rows(
+              schema, List.of(new TableRow(kind, change, k, List.of(k, 0))));
+      try (Sink sink = sink()) {
+        sink.publish(new Sink.Output("p-1", ++epoch, Instant.EPOCH, List.of(part)));
+      }
+    }
+    return server.sql("SELECT k FROM t");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Ann, ANN", "ann, Ann", "Ann, ann"})
+  void aRowOfKeysAloneBelongsToItsLastSpelling(String first, String second) throws IOException {
+    create("t", "NEW.k = lower(NEW.k)");
+    assertThat(publishKeysAlone(first + " " + second + " -" + first)).containsExactly("ann");
+    assertThat(publishKeysAlone("-" + second)).isEmpty();
+  }
+
+  @Test
+  void aSecondSpellingOfARowOfKeysAloneWaitsForTheRightToUpdate() throws IOException {
+    create("t", "NEW.k = lower(NEW.k)");
+    user = "adder";
+    server.sql(
+        "CREATE USER adder; GRANT ALL ON SCHEMA public TO adder;"
+            + " GRANT SELECT, INSERT, DELETE ON t TO adder");
+    assertThat(publishKeysAlone("Ann Ann")).containsExactly("ann");
+    assertThatIOException()
+        .isThrownBy(() -> publishKeysAlone("ANN"))
+        .withMessageContainingAll("the trigger f", "Grant UPDATE");
+    server.sql("GRANT UPDATE ON t TO adder");
+    assertThat(publishKeysAlone("ANN -Ann")).containsExactly("ann");
   }
 
   @Test
