@@ -157,6 +157,18 @@ class ChangedEntriesTest {
   }
 
   @Test
+  void aListKeepsThePastOfAKeysFirstValueToo() {
+    Consumer<KeyState<Tally>> call =
+        state -> {
+          Tally value = state.orElse(new Tally());
+          state.get(LIST).add(value);
+          value.count++;
+          state.set(value);
+        };
+    assertThat(after(List.of(call, call, call))).isEqualTo("[0, 1, 2] [] []");
+  }
+
+  @Test
   void anObjectMayMoveToAnotherCollection() {
     Consumer<KeyState<Tally>> first = state -> state.get(MAP).put(1, new Tally());
     Consumer<KeyState<Tally>> second =

@@ -32,12 +32,12 @@ sealed class EntryValues<V> permits TrackedValues {
   }
 
   /** Is told of each value that has been written, with its bytes. */
-  void written(ByteWriter key, V value, ByteWriter bytes) {}
+  void written(ByteWriter key, V value, ByteWriter bytes, boolean appended) {}
 
   final void put(ByteWriter key, V value) {
     ByteWriter bytes = codec.encode(value);
     tree.put(key, time.getAsLong(), bytes.array(), 0, bytes.size());
-    written(key, value, bytes);
+    written(key, value, bytes, false);
     bytes.release();
   }
 
@@ -46,7 +46,7 @@ sealed class EntryValues<V> permits TrackedValues {
     ByteWriter bytes = codec.encode(value);
     key.clear();
     tree.append(key, PartTree.NOTHING, time.getAsLong(), bytes.array(), 0, bytes.size());
-    written(key, value, bytes);
+    written(key, value, bytes, true);
     bytes.release();
   }
 

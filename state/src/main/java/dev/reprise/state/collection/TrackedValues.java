@@ -41,6 +41,7 @@ final class TrackedValues<V> extends EntryValues<V> {
     private final long changesBefore = tree.changes();
     private byte[] stored;
     private boolean superseded;
+    private boolean appended;
 
     /** The entry of another collection that it was read from, and stands for while that lasts. */
     private TrackedValues<?>.@Nullable Tracked origin;
@@ -109,7 +110,7 @@ final class TrackedValues<V> extends EntryValues<V> {
   }
 
   @Override
-  void written(ByteWriter key, V value, ByteWriter encoded) {
+  void written(ByteWriter key, V value, ByteWriter encoded, boolean appended) {
     Tracked known = at(Bytes.of(key));
     if (known != null && known.value == value && !known.superseded) {
       bytes += encoded.size() - known.stored.length;
@@ -121,6 +122,7 @@ final class TrackedValues<V> extends EntryValues<V> {
       supersede(of(value));
       var made = new Tracked(key.toArray(), value, encoded.toArray(), false);
       made.origin = owner.originOf(value, this);
+      made.appended = appended;
       add(made);
     }
   }
@@ -190,6 +192,10 @@ final class TrackedValues<V> extends EntryValues<V> {
   /** Other bytes are no proof, since decoding alone may change a value, as a converter can. */
   private void storeIfChanged(Tracked it) {
     if (!it.standsForEntry() || (it.changesBefore != tree.changes() && !it.hasEntry())) {
+      return;
+    }
+    // A key's first value may be set only after a list has been given its past.
+    if (it.appended && owner.isKeysValue(it.value)) {
       return;
     }
     ByteWriter encoded = codec.encode(it.value);
