@@ -227,7 +227,7 @@ class TriggeredKeysTest {
   /** Each change is an epoch, which writes a key or with a minus deletes it. */
   private List<String> publishKeysAlone(String changes) throws IOException {
     var schema = new RowSchema(SCHEMA.columns().subList(0, 2), SCHEMA.key());
-    for (String change : changes.split(" ")) {
+    for (String change : changes.split(" ", -1)) {
       String k = change.replace("-", "");
       var kind = k.equals(change) ? TableRow.Change.UPSERT : TableRow.Change.DELETE;
       var part =
