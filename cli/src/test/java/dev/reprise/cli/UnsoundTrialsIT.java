@@ -80,7 +80,6 @@ class UnsoundTrialsIT {
    */
   @Test
   void keysAreComparedInTheTriedEpochsFirst() throws Exception {
-    String crossing = "{\"id\":1,\"plate\":\"%s\",\"lorry\":false}\n";
     Path in = Files.writeString(dir.resolve("in/a.jsonl"), "");
     shell.ok(
         "submit",
@@ -93,7 +92,8 @@ class UnsoundTrialsIT {
         "--out=bills=out");
     int lines = 0;
     for (String plate : new String[] {"tried", "tried", "later"}) {
-      Files.writeString(in, crossing.formatted(plate), APPEND);
+      Files.writeString(
+          in, "{\"id\":1,\"plate\":\"%s\",\"lorry\":false}\n".formatted(plate), APPEND);
       Outputs.await(dir.resolve("out"), ++lines);
     }
     shell.ok("stop", "p");

@@ -205,7 +205,7 @@ final class SuspectEvents implements EventChanges.Listener {
     List<List<String>> sent =
         test.outputsOf(target.id.operator()).map(Transcript.Output::content).toList();
     Set<List<String>> moved = ofNewTimers.getOrDefault(List.of(target.part, target.key), Set.of());
-    return target.dropped == Event.Kind.TIMER && !moved.isEmpty()
+    return (target.dropped == Event.Kind.TIMER && !moved.isEmpty())
         ? sent.stream().anyMatch(moved::contains)
         : sent.containsAll(target.right);
   }
