@@ -55,7 +55,17 @@ final class Operations {
     Cli cli = stage.cluster.cli();
     Path jar = LedgerJar.write(cli.scratch().resolve("upgrade.jar"));
     String version = Ledger.VERSION + "=" + ("2".equals(was) ? 1 : 2);
-    cli.run("upgrade", stage.ledger.name(), jar, "--set", version, "--drop", Ledger.ADDED)
+    // The first version's links have no note, and erasing a field has to be asked for.
+    cli.run(
+            "upgrade",
+            stage.ledger.name(),
+            jar,
+            "--set",
+            version,
+            "--drop",
+            Ledger.ADDED,
+            "--keep-state",
+            "chain")
         .orThrow();
   }
 
