@@ -96,4 +96,4 @@ Each is one or two runs on an overloaded machine.
 - `CorrectionsTest.aFixFlowsThroughAJoinSessionsAndRescalesInTheRecordedOrder` failed in the last whole run, at its assertion of order; the values were right. On busy cores it then failed in 1 of 42 runs of 0.7.0 and in none of 42 of this code. The test is unchanged and can fail again. Its cause is not known, and it is a known issue.
 - `PlacementTest`'s bound on seatings [does not hold for every seed](bugs/output-age-is-zero-with-a-fixed-epoch.md).
 - The control of `upgraded-store-stays-open.sh` can't set itself up, since it raises a new cluster to level 7, and that is at 8. An independent tester agreed that the script is at fault.
-- The moves' changes were put in the simulation first, but the whole of `faults/run` was not run on them.
+- The moves' changes were put in the simulation first, but the whole of `faults/run` was not run on them. A short run found that the campaign's own upgrade erases a field, which is now refused; it now passes `--keep-state`. After that, one round of upgrades on a directory held, and one on S3 was ended by our own time limit.
