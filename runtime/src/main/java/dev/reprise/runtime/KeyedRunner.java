@@ -20,6 +20,7 @@ import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.runtime.exchange.KeyedDriver;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateSpec;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -407,6 +408,13 @@ final class KeyedRunner extends TaskRunner {
   @Override
   long waitNanos() {
     return super.waitNanos() + coldReadNanos;
+  }
+
+  @Override
+  void tellOwnShare(double share) {
+    if (isPresent() && Gate.OWN_TIME.isOpenAt(owner.assignment.level())) {
+      inbox.tellOwnShare(share);
+    }
   }
 
   /** A task that has half its time to spare is nobody's bottleneck, and takes no samples. */

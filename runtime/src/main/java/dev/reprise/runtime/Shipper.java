@@ -238,7 +238,7 @@ final class Shipper {
     outlet.send(route - outlet.firstRoute(), batch);
     boolean large = records.length() > 2 * BATCH_BYTES;
     while (outlet.isBlocked() || (large && outlet.isOverdrawn())) {
-      runner.park(Long.MAX_VALUE);
+      runner.awaitCredit(outlet);
     }
   }
 
@@ -454,7 +454,7 @@ final class Shipper {
     Outlet outlet = outlets.getFirst();
     outlet.askForWatermark();
     while (outlet.isBlocked()) {
-      runner.park(Long.MAX_VALUE);
+      runner.awaitCredit(outlet);
     }
   }
 

@@ -85,6 +85,11 @@ final class TaskMeter {
     return spent(Activity.BUSY, now);
   }
 
+  synchronized OwnTime.Totals totals(long coreNanos, long now) {
+    return new OwnTime.Totals(
+        now, coreNanos, spent(Activity.BUSY, now), spent(Activity.BACK_PRESSURED, now));
+  }
+
   synchronized OperatorGauge read(
       String operator, int task, boolean behind, @Nullable String held, boolean live, long now) {
     var totals =

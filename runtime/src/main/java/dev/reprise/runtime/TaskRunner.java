@@ -25,6 +25,7 @@ import dev.reprise.host.Thrown;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Holding;
+import dev.reprise.runtime.exchange.Outlet;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.Json;
@@ -93,6 +94,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private volatile long inHandUntil;
 
   private final Swamping swamping = new Swamping();
+  private final OwnTime ownTime;
+
+  /** Whose credit it last waited for, or null if its last wait was for something else. */
+  private volatile @Nullable Outlet awaitedOutlet;
+
+  private volatile boolean parked;
 
   /** When the task last ran out of work and then found more, or {@link #IDLE}. */
   private volatile long busySince = IDLE;
@@ -144,6 +151,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     this.self = self;
     this.firstEpoch = firstEpoch;
     this.epoch = firstEpoch;
+    this.ownTime = new OwnTime(meter.totals(owner.worker.coreNanos.getAsLong(), System.nanoTime()));
     this.awaitedOutset = outset.thenApply(this::meterFrom);
     this.thread =
         Carriers.virtual(carriedNanos)
@@ -227,15 +235,35 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
    * take minutes. It may see a count of events that is a little stale.
    */
   final boolean isSwamped(long waitNanos, long now) {
+    OwnTime.Totals totals = meter.totals(owner.worker.coreNanos.getAsLong(), now);
+    Outlet awaited = awaitedOutlet;
+    ownTime.look(
+        totals,
+        ownTime.lacksProcessorTime(totals) && codeBlocks(),
+        awaited == null ? 1 : awaited.consumersOwnShare());
+    tellOwnShare(ownTime.share());
     long until = inHandUntil;
     if (until == 0) {
       return false;
     }
     long handled = recordsHandled();
     long left = Math.max(0, until - handled) + queuedRecords();
-    return swamping.look(epoch, handled + taskEffects.answers(), left, waitNanos, now)
+    long done = handled + taskEffects.answers();
+    return swamping.look(epoch, done, left, waitNanos, ownTime.nanos(), now)
         && (barrierIsComing() || owner.assignment.submission().epochMillis() == Submission.BY_WORK);
   }
+
+  /** A thread that waits in native code, as for a file, counts as runnable. */
+  private boolean codeBlocks() {
+    if (!computes()) {
+      return !parked;
+    }
+    StackTraceElement[] stack = thread.getStackTrace();
+    return stack.length > 0 && stack[0].isNativeMethod();
+  }
+
+  /** Tells those who may be waiting for it what share of its time is its {@link OwnTime}. */
+  void tellOwnShare(double share) {}
 
   /** While it is idle, the time after which it may still emit though no input comes. */
   long owedAfter() {
@@ -431,14 +459,29 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Sleeps until woken, or for about {@code nanos}; {@link Long#MAX_VALUE} is no limit. */
   final void park(long nanos) {
+    if (busySince != IDLE) {
+      awaitedOutlet = null;
+    }
+    sleep(nanos);
+  }
+
+  /** Sleeps until woken, for want of an outlet's credit. */
+  final void awaitCredit(Outlet outlet) {
+    awaitedOutlet = outlet;
+    sleep(Long.MAX_VALUE);
+  }
+
+  private void sleep(long nanos) {
     meter.begin(
         busySince == IDLE ? TaskMeter.Activity.IDLE : TaskMeter.Activity.BACK_PRESSURED,
         System.nanoTime());
+    parked = true;
     if (nanos == Long.MAX_VALUE) {
       LockSupport.park();
     } else {
       LockSupport.parkNanos(nanos);
     }
+    parked = false;
     meter.begin(TaskMeter.Activity.BUSY, System.nanoTime());
     stopIfClosed();
   }

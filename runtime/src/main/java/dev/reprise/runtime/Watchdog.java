@@ -83,6 +83,7 @@ final class Watchdog {
       }
     }
     doomed.clear();
+    CoreClock.wind();
     for (RunningTasks tasks : running) {
       tasks.checkForSwamping(System.nanoTime());
       int ticks = tasks.closed() ? ++tasks.ticksSinceClosed : 0;

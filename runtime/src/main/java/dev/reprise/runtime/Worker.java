@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ public final class Worker implements AutoCloseable {
 
   /** Times how long inputs are quiet, and their grace to wake. A test may bring its own. */
   volatile DriverClock clock = DriverClock.SYSTEM;
+
+  /** Counts the processor time that a core gets. A test may play a slow host. */
+  volatile LongSupplier coreNanos = CoreClock::nanos;
 
   /**
    * How long one record may wait for timers before a barrier passes it. It is long, since a trial

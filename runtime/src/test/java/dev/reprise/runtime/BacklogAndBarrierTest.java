@@ -152,6 +152,75 @@ class BacklogAndBarrierTest {
     }
   }
 
+  /** Of two keyed steps, the first is given a long queue, and waits for the second's credit. */
+  private static PipelineDefinition workingLast(Runnable work) {
+    return pipeline ->
+        pipeline
+            .read("in", Long.class)
+            .eventTime(n -> n, Duration.ZERO)
+            .keyBy(_ -> "all")
+            .<Long, Long>process(
+                "first",
+                Long.class,
+                Long.class,
+                (n, _, out) -> out.emit(n),
+                (_, state, out) -> out.emit(state.watermark()))
+            .keyBy(Long.class, n -> n)
+            .process(
+                "second",
+                Long.class,
+                Long.class,
+                (n, _, out) -> {
+                  work.run();
+                  out.emit(n);
+                })
+            .writeTo("out");
+  }
+
+  @Test
+  void soIsALongQueueBeforeTheStepWhoseRecordsAreSlow() throws Exception {
+    write(LongStream.range(0, 9_000));
+    var begun = new CompletableFuture<>();
+    Runnable work =
+        () -> {
+          begun.complete(true);
+          LockSupport.parkNanos(20_000_000);
+        };
+    try (var run = new LocalPipeline(workingLast(work), in.toString()).start(1)) {
+      run.until("the first record", begun::isDone);
+      run.inject();
+      Report.Failed failed = run.await(Report.Failed.class);
+      assertThat(failed.swamped()).isTrue();
+      assertThat(failed.operator()).isEqualTo("first");
+    }
+  }
+
+  /** The host gives so little that each record's 10 ms hold a microsecond's work. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void quickRecordsOnASlowHostAreNotReported(boolean behindAStep) throws Exception {
+    write(LongStream.range(0, 9_000));
+    var records = new AtomicInteger();
+    Runnable work =
+        () -> {
+          long until = System.nanoTime() + (records.incrementAndGet() < 600 ? 10_000_000 : 0);
+          while (System.nanoTime() < until) {
+            for (int i = 0; i < 100_000; i++) {
+              records.get();
+            }
+          }
+        };
+    PipelineDefinition steps = behindAStep ? workingLast(work) : working(true, work);
+    try (var run = new LocalPipeline(steps, in.toString())) {
+      run.worker.coreNanos = () -> System.nanoTime() / 10_000;
+      run.start(1).until("the first record", () -> records.get() > 0);
+
+      run.inject();
+
+      assertThat(run.await(Report.Checkpointed.class).epoch()).isOne();
+    }
+  }
+
   @Test
   void aTaskThatWaitsForASlowStoreIsNotReported() throws Exception {
     write(LongStream.range(0, 9_000));

@@ -87,8 +87,10 @@ class SlowRecordsTest {
   private static boolean isEverSwamped(long records, long waitNanos, LongUnaryOperator doneAtLook) {
     var swamping = new Swamping();
     return LongStream.range(0, 240)
-        .anyMatch(it ->
-            swamping.look(1, doneAtLook.applyAsLong(it), records, waitNanos, it * 250 * MILLI));
+        .map(look -> look * 250 * MILLI)
+        .anyMatch(now ->
+            swamping.look(
+                1, doneAtLook.applyAsLong(now / (250 * MILLI)), records, waitNanos, now, now));
   }
 
   @Test
@@ -98,7 +100,7 @@ class SlowRecordsTest {
 
     assertThat(
             LongStream.range(0, 240)
-                .filter(it -> swamping.look(1, 50 * it, 30_000, 0, it * 250 * MILLI))
+                .filter(it -> swamping.look(1, 50 * it, 30_000, 0, it * 250 * MILLI, it * 250 * MILLI))
                 .findFirst())
         .hasValue(120);
   }

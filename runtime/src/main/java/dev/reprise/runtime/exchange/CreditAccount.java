@@ -57,6 +57,9 @@ final class CreditAccount {
 
   private long roomToMove;
 
+  /** The consumer's last word of its {@link Peer#OWN_SHARE}. */
+  volatile int ownPercent = 100;
+
   /** It must be given its {@link #terms} before any batch. */
   CreditAccount(Plan.Task consumer, QueueLimit limit, boolean paced) {
     this.limit = limit;

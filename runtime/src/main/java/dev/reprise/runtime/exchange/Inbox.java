@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges a task's channels into one order, aligns their barriers, and combines their watermarks.
  *
- * <p>Any thread may {@link #add}; all else belongs to the task's thread.
+ * <p>Any thread may {@link #add}, and one other may {@link #tellOwnShare}; all else belongs to the task's thread.
  */
 public final class Inbox {
   /** How something comes to a task. */
@@ -245,6 +245,13 @@ public final class Inbox {
   public void overlap(long waitNanos) {
     if (senders != null) {
       senders.overlap(waitNanos);
+    }
+  }
+
+  /** Tells the senders what share of the task's time its records take, if that is news. */
+  public void tellOwnShare(double share) {
+    if (senders != null) {
+      senders.tellOwnShare(share);
     }
   }
 

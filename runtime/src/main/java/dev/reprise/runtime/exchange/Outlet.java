@@ -32,6 +32,8 @@ public final class Outlet {
   private boolean idleSinceMove;
 
   private volatile boolean unsent;
+  private volatile int lastBlockedBy;
+  private int lastConsumer;
   private volatile boolean awaitsSending;
   private volatile boolean awaitsGrant;
   private volatile boolean awaitsWatermark;
@@ -60,6 +62,7 @@ public final class Outlet {
   /** Sends a batch once it has credit. Nothing else may be sent while this {@link #isBlocked}. */
   public void send(int consumer, Batch batch) {
     noteSent(consumer, batch);
+    lastConsumer = consumer;
     unsent = true;
     end.accounts.get(consumer).send(this, batch);
   }
@@ -79,6 +82,7 @@ public final class Outlet {
   /** Whether the last batch still waits for credit. If so, the producer is woken when it goes. */
   public boolean isBlocked() {
     if (unsent) {
+      lastBlockedBy = lastConsumer;
       awaitsSending = true;
     }
     return unsent;
@@ -88,6 +92,11 @@ public final class Outlet {
   public boolean isOverdrawn() {
     awaitsGrant = true;
     return end.accounts.stream().mapToLong(it -> it.overdraft(epoch)).sum() > MOST_OVERDRAFT_BYTES;
+  }
+
+  /** The {@link Peer#OWN_SHARE} of the consumer that last blocked it. Any thread may ask. */
+  public double consumersOwnShare() {
+    return end.accounts.get(lastBlockedBy).ownPercent / 100.0;
   }
 
   public boolean hasSpoken() {

@@ -20,6 +20,9 @@ public interface Peer {
    */
   long OVERLAP = Long.MIN_VALUE + 3;
 
+  /** Likewise: they are the percentage of the consumer's time that its records are to blame for. */
+  long OWN_SHARE = Long.MIN_VALUE + 4;
+
   /** Drops all that it is given. */
   Peer NOWHERE =
       new Peer() {

@@ -8,13 +8,21 @@ final class Senders {
   /** A wait that has changed by less than this, or by less than a quarter, is no news. */
   private static final int NOTABLE_MILLIS = 20;
 
+  /** A share of time that has changed by less than this, or by less than half, is no news. */
+  private static final int NOTABLE_PERCENT = 5;
+
   private final int consumer;
   private final List<ReceivingEnd> ends;
   private final Predicate<Peer> paced;
   private int toldWaitMillis;
 
+  /** Only the thread that tells it uses these. */
+  private int toldPercent = 100;
+
+  private long toldPercentIn;
+
   /** How many barriers the consumer has passed in this attempt. */
-  private long epoch;
+  private volatile long epoch;
 
   Senders(int consumer, List<ReceivingEnd> ends, Predicate<Peer> paced) {
     this.consumer = consumer;
@@ -45,7 +53,7 @@ final class Senders {
   /** Once tasks have moved, some nodes may have missed what it said, or heard it out of order. */
   void beginEpoch(long number, boolean paused) {
     epoch = number;
-    if (ends.stream().anyMatch(it -> it.origins.hasChanged())) {
+    if (haveMoved()) {
       toldWaitMillis = 0;
       tell(paused ? Peer.PAUSE : Peer.RESUME);
     }
@@ -70,6 +78,21 @@ final class Senders {
       toldWaitMillis = millis;
       tell(paced, millis, Peer.OVERLAP);
     }
+  }
+
+  /** A node that has had a producer only since the last barrier has not heard it yet. */
+  void tellOwnShare(double share) {
+    int percent = (int) (100 * share);
+    if (Math.abs(percent - toldPercent) > Math.max(NOTABLE_PERCENT, toldPercent / 2)
+        || (epoch != toldPercentIn && haveMoved())) {
+      toldPercent = percent;
+      toldPercentIn = epoch;
+      tell(_ -> true, percent, Peer.OWN_SHARE);
+    }
+  }
+
+  private boolean haveMoved() {
+    return ends.stream().anyMatch(it -> it.origins.hasChanged());
   }
 
   private void tell(Predicate<Peer> nodes, int bytes, long watermark) {

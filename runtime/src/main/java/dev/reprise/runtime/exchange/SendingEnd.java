@@ -172,6 +172,9 @@ final class SendingEnd {
     } else if (watermark == Peer.OVERLAP) {
       accounts.get(consumer).overlap(bytes * 1_000_000L);
       return;
+    } else if (watermark == Peer.OWN_SHARE) {
+      accounts.get(consumer).ownPercent = bytes;
+      return;
     }
     boolean rose = raiseConsumersWatermark(watermark);
     accounts.get(consumer).grant(bytes);

@@ -28,6 +28,8 @@ public enum Gate {
 
   /** A task can move at a barrier, without a restart. */
   MOVES(7),
+  /** A consumer tells its senders how much of its time its records take. */
+  OWN_TIME(8),
   /** Batches and rotated logs each have their own declaration. */
   DECLARED_FEEDS(7),
   /** A pipeline may use {@code sendTo}. */
