@@ -34,7 +34,7 @@ final class OwnTime {
   void look(Totals now, boolean blocks, double shareOfWaits) {
     blocked += WEIGHT_OF_A_LOOK * ((blocks ? 1 : 0) - blocked);
     long busy = now.busy - last.busy;
-    double working = Math.min(busy, now.core - last.core + blocked * busy);
+    double working = Math.min((double) busy, now.core - last.core + blocked * busy);
     double own = working + shareOfWaits * (now.backPressured - last.backPressured);
     share = Math.min(1, own / Math.max(1, now.wall - last.wall));
     nanos += (long) own;

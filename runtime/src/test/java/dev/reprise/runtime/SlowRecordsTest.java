@@ -100,7 +100,8 @@ class SlowRecordsTest {
 
     assertThat(
             LongStream.range(0, 240)
-                .filter(it -> swamping.look(1, 50 * it, 30_000, 0, it * 250 * MILLI, it * 250 * MILLI))
+                .filter(
+                    it -> swamping.look(1, 50 * it, 30_000, 0, it * 250 * MILLI, it * 250 * MILLI))
                 .findFirst())
         .hasValue(120);
   }

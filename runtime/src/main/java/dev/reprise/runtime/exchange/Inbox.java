@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges a task's channels into one order, aligns their barriers, and combines their watermarks.
  *
- * <p>Any thread may {@link #add}, and one other may {@link #tellOwnShare}; all else belongs to the task's thread.
+ * <p>Any thread may {@link #add}, and one other may {@link #tellOwnShare}; all else belongs to the
+ * task's thread.
  */
 public final class Inbox {
   /** How something comes to a task. */
