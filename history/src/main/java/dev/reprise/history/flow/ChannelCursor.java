@@ -215,6 +215,7 @@ final class ChannelCursor {
             case Signal it -> it.was() <= said && (!it.own() || it.clock() <= clock);
             case Sent it ->
                 it.replaced() == 0
+                    && !wouldOutrun(said)
                     && (it.clock() <= clock || (next != null && next.was() <= said && !next.own()));
           };
       if (!isBefore) {
@@ -228,6 +229,18 @@ final class ChannelCursor {
     if (idleness == Idleness.AWAKE && (stamp != Stamps.UNSTAMPED || (inexact && keepsTime(said)))) {
       raise(Math.min(said, stamp));
     }
+  }
+
+  /**
+   * Whether the next record's stamp would take the channel further than production's had got,
+   * though the sender keeps production's time. Timers would then fire ahead of their places.
+   */
+  private boolean wouldOutrun(long said) {
+    long stamp = nextStamp();
+    return idleness == Idleness.AWAKE
+        && stamp != Stamps.UNSTAMPED
+        && stamp > said
+        && keepsTime(said);
   }
 
   /** The stamp of the record that is next, or {@link Stamps#UNSTAMPED}. */

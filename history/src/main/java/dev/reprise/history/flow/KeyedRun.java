@@ -265,13 +265,12 @@ final class KeyedRun extends TaskRun {
     out.passUpTo(Long.MAX_VALUE);
     nextEvent += step.events();
     changed |= out.differed();
-    boolean rose = step.result().watermark() > wasEmitted;
-    wasEmitted = Math.max(wasEmitted, step.result().watermark());
+    if (step.result().watermark() > wasEmitted) {
+      wasEmitted = step.result().watermark();
+      // Production had no timer left behind that, though it may set one of the same key and time.
+      fire(wasEmitted);
+    }
     if (!(next instanceof Step it) || it.kind() == Event.Kind.TIMER || hasProductionsDueTimers()) {
-      if (rose) {
-        // Production had no timer left behind a watermark that it had just emitted.
-        fire(wasEmitted);
-      }
       tell();
     } else {
       settle();

@@ -13,11 +13,11 @@ import dev.reprise.runtime.exchange.Inbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the log says that a channel woke behind its barrier, and the fix's sender may not have. */
 class ChannelCursorTest {
   private static final long IDLE = Idleness.upTo(500);
 
@@ -26,6 +26,30 @@ class ChannelCursorTest {
 
   @TempDir Path dir;
 
+  /** A log may have the lowest watermark of a node's senders, and so lag this one's. */
+  @Test
+  void anAddedRecordDoesNotTakeTheWatermarkPastProductions() throws IOException {
+    try (var traffic = new Traffic(dir.resolve("records"), new Traffic.Slabs())) {
+      var record = new ByteWriter();
+      Records.write(record, new ByteWriter(), 250, new ByteWriter());
+      begin(
+          traffic,
+          List.of(
+              new Passage.Signal(100, 100, Idleness.AWAKE, 1, false),
+              new Passage.Sent(0, 1, Bytes.of(record), new long[] {199}, new long[0], 2, -1),
+              new Passage.Signal(200, 200, Idleness.AWAKE, 2, false)));
+
+      log(150, 0);
+      assertThat(channel.again().watermark()).isEqualTo(150);
+      assertThat(channel.unplaced()).isNull();
+
+      log(200, 0);
+      assertThat(feed.count()).isEqualTo(1);
+      assertThat(channel.again().watermark()).isEqualTo(200);
+    }
+  }
+
+  /** Only the log says that a channel woke behind its barrier, and the fix's sender may not have. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void itIsIdleAgainWhateverOnlyProductionsSenderWentOnToSend(int records) throws IOException {
