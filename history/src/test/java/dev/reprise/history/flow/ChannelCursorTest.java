@@ -49,7 +49,9 @@ class ChannelCursorTest {
     }
   }
 
-  /** Only the log says that a channel woke behind its barrier, and the fix's sender may not have. */
+  /**
+   * Only the log says that a channel woke behind its barrier, and the fix's sender may not have.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void itIsIdleAgainWhateverOnlyProductionsSenderWentOnToSend(int records) throws IOException {
