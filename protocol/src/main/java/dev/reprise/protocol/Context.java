@@ -1,5 +1,7 @@
 package dev.reprise.protocol;
 
+import java.util.Set;
+import java.util.List;
 import dev.reprise.store.manifest.FeatureLevel;
 
 /** What all the roles on one node share. */
@@ -35,6 +37,7 @@ public final class Context {
   public final SentErrands errands = new SentErrands(this);
 
   private Roster roster = Roster.NONE;
+  private Set<String> witnesses = Set.of();
   private boolean storeFullElsewhere;
   private boolean shuttingDown;
   private boolean stopping;
@@ -46,6 +49,7 @@ public final class Context {
   private long storeAnsweredAt;
   private long storeSteadySince;
   private long troubledUntil;
+  private long wakingUntil;
 
   public Context(Member self, Environment env, Runnable resigned) {
     this.resigned = resigned;
@@ -74,8 +78,18 @@ public final class Context {
     if (env.monotonicMillis() - tickedAtMonotonic > 2 * TICK_MILLIS) {
       trouble();
     }
+    wakingUntil = hasJustStalled() ? now() + SILENCE_MILLIS : wakingUntil;
     tickedAt = now();
     tickedAtMonotonic = env.monotonicMillis();
+  }
+
+  /** Whether this node has lately stalled for so long that others may have hung up on it. */
+  public boolean isWaking() {
+    return hasJustStalled() || now() < wakingUntil;
+  }
+
+  private boolean hasJustStalled() {
+    return env.monotonicMillis() - tickedAtMonotonic > SHORT_SILENCE_MILLIS;
   }
 
   /** Notes that work here is late or has failed, so that this node's health is worth checking. */
@@ -94,6 +108,15 @@ public final class Context {
   public void roster(Roster newest) {
     roster = newest;
     placement.roster(newest, now());
+  }
+
+  /** The ids of the nodes that may have told the store of lost commits before they joined. */
+  public Set<String> witnesses() {
+    return witnesses;
+  }
+
+  public void witnesses(List<String> ids) {
+    witnesses = Set.copyOf(ids);
   }
 
   /** Whether this node's process has been told to end, and so has only seconds to drain. */

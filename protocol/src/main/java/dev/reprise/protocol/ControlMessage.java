@@ -41,6 +41,7 @@ public sealed interface ControlMessage {
    * @param recordsWait whether one of those is late with a commit while the store is full
    * @param newestLevel the highest feature level that its release supports
    * @param captureBytes what each of those that it leads could give up; null from release 0.7.0
+   * @param leadership null from release 0.7.0
    */
   record Heartbeat(
       long term,
@@ -56,8 +57,18 @@ public sealed interface ControlMessage {
       boolean recordsWait,
       long storeSilentMillis,
       int newestLevel,
-      @Nullable Map<String, Long> captureBytes)
+      @Nullable Map<String, Long> captureBytes,
+      @Nullable Leadership leadership)
       implements ControlMessage {}
+
+  /**
+   * What a node has to say about leaders that wait for the store.
+   *
+   * @param arriving the pipelines whose leader there has yet to write to the manifest
+   * @param awaited those whose tasks there run on for a next leader
+   * @param reportedLosses whether it told the store of lost commits as it started
+   */
+  record Leadership(List<String> arriving, List<String> awaited, boolean reportedLosses) {}
 
   /**
    * What a node knows of its health.
@@ -76,6 +87,9 @@ public sealed interface ControlMessage {
    * @param checkup the round for which to take one, or 0
    * @param level the term's feature level
    * @param mostCaptureBytes the most that any pipeline could give up; 0 from release 0.7.0
+   * @param leadersComing those that the node awaits a leader for, and that have one on its way
+   * @param witnesses with each roster, the ids of the nodes that may have told the store of lost
+   *     commits. Release 0.7.0 does not say
    */
   record Orders(
       long term,
@@ -87,7 +101,9 @@ public sealed interface ControlMessage {
       boolean storeFull,
       boolean recordsWait,
       int level,
-      long mostCaptureBytes)
+      long mostCaptureBytes,
+      @Nullable List<String> leadersComing,
+      @Nullable List<String> witnesses)
       implements ControlMessage {}
 
   /**

@@ -95,6 +95,9 @@ public interface Environment {
   /** Keeps the footprint of a history's last commit on this node's disk, in the background. */
   void remember(History history);
 
+  /** Whether this node told the store, as it started, of commits that the store has lost. */
+  boolean reportedLosses();
+
   /** For {@link Work}: what tells the store from its copies. */
   String storeHome() throws IOException;
 

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node that has let an attempt down is left out for a time that doubles with each offence,
  * even if the controller still hears it: that is how an attempt gets round a link that is broken
- * only between two of its nodes.
+ * only between two of its nodes. If this node must leave and has left out all the others, it uses
+ * them again.
  */
 public final class Placement {
   private static final long FIRST_BAN_MILLIS = 30_000;
@@ -221,10 +222,17 @@ public final class Placement {
   }
 
   private boolean usable(Member node, long now) {
+    return takesWork(node)
+        && (!ban(node).holds(now)
+            || (!roster.takesWork(self)
+                && joinedAt.keySet().stream()
+                    .allMatch(other -> ban(other).holds(now) || !takesWork(other))));
+  }
+
+  private boolean takesWork(Member node) {
     return joinedAt.containsKey(node)
         && node.equals(byAddress.get(node.address()))
-        && roster.takesWork(node)
-        && !ban(node).holds(now);
+        && roster.takesWork(node);
   }
 
   /** Gives each pipeline its own order of the nodes, so that together they spread evenly. */

@@ -225,6 +225,9 @@ public final class ControlPlane {
       controller.tick();
     }
     leaders.forEach((name, leader) -> guard(name, leader::tick));
+    if (election.isVacant()) {
+      workers.leadersComing(workers.awaitingLeaders());
+    }
     workers.tick();
     warmLists.tick();
     heldLogs.tick();
@@ -265,7 +268,11 @@ public final class ControlPlane {
     Map<String, Rest> resting = new TreeMap<>();
     Map<String, Demand> demands = new TreeMap<>();
     Map<String, Long> captureBytes = new TreeMap<>();
+    List<String> arriving = new ArrayList<>();
     leaders.forEach((name, leader) -> {
+      if (leader.isArriving()) {
+        arriving.add(name);
+      }
       Demand demand = leader.demand();
       if (demand != null) {
         demands.put(name, demand);
@@ -296,7 +303,9 @@ public final class ControlPlane {
             context.ownRecordsWait(),
             context.storeSilentMillis(),
             context.level.supported().newest(),
-            captureBytes));
+            captureBytes,
+            new ControlMessage.Leadership(
+                arriving, workers.awaitingLeaders(), context.env.reportedLosses())));
   }
 
   private void obey(Member from, Orders orders) {
@@ -307,7 +316,12 @@ public final class ControlPlane {
     Roster.Change change = orders.roster();
     if (change != null && (change.base() == 0 || change.base() == context.roster().version())) {
       context.roster(change.applyTo(change.base() == 0 ? Roster.NONE : context.roster()));
+      context.witnesses(
+          Objects.requireNonNullElseGet(
+              orders.witnesses(),
+              () -> context.roster().members().stream().map(Member::id).toList()));
     }
+    workers.leadersComing(Objects.requireNonNullElse(orders.leadersComing(), List.of()));
     checkupTaker.examine(orders.checkup());
     context.placement.advise(orders.advice());
     orders

@@ -72,6 +72,11 @@ final class Controller {
       this.joinedAt = joinedAt;
       last = first;
     }
+
+    /** The pipelines whose leader there has yet to write to the manifest, by its last word. */
+    List<String> arriving() {
+      return last.leadership() == null ? List.of() : last.leadership().arriving();
+    }
   }
 
   /** {@code last} is the node of the latest leader, even if that has gone. */
@@ -89,6 +94,7 @@ final class Controller {
 
   private final Set<String> vacant = new LinkedHashSet<>();
   private final Map<String, Rest> resting = new TreeMap<>();
+  private final Set<String> witnesses = new LinkedHashSet<>();
   private final CutOffCheck cutOffCheck = new CutOffCheck();
 
   /** By address, when each node that has lately left was last a member. */
@@ -337,6 +343,9 @@ final class Controller {
       LOG.info("{} joined", member);
       rosterStale = true;
       joinedAt = context.now();
+      if (beat.leadership() == null || beat.leadership().reportedLosses()) {
+        witnesses.add(member.id());
+      }
       if (!ready()) {
         context.env.schedule(GATHER_MILLIS, this::endGathering);
       } else if (beat.roster() != 0) {
@@ -452,7 +461,14 @@ final class Controller {
   }
 
   private void fillVacancies(Set<Node> toTell) {
-    for (String pipeline : List.copyOf(vacant)) {
+    Set<String> fillable = new LinkedHashSet<>(vacant);
+    // The last controller's choice may be taking an attempt over, which a rival would then restart.
+    if (!fillable.isEmpty()) {
+      for (Node node : nodes.values()) {
+        node.arriving().forEach(fillable::remove);
+      }
+    }
+    for (String pipeline : fillable) {
       Move move = balancer.move(pipeline);
       String heir = balancer.successor(pipeline);
       Node leader =
@@ -526,7 +542,9 @@ final class Controller {
         context.now() < storeFullUntil,
         context.now() < recordsWaitUntil,
         level,
-        account.most());
+        account.most(),
+        null,
+        null);
   }
 
   private Orders orders(Member member, Heartbeat beat) {
@@ -558,7 +576,22 @@ final class Controller {
         context.now() < storeFullUntil,
         context.now() < recordsWaitUntil,
         level,
-        account.most());
+        account.most(),
+        beat.leadership() == null
+            ? null
+            : beat.leadership().awaited().stream().filter(this::hasALeaderComing).toList(),
+        news == null ? null : List.copyOf(witnesses));
+  }
+
+  /** Whether the pipeline's next leader may have yet to write to the manifest. */
+  private boolean hasALeaderComing(String pipeline) {
+    Appointment appointment = pipelines.get(pipeline);
+    Node leader = appointment == null ? null : appointment.leader;
+    return !ready()
+        || vacant.contains(pipeline)
+        || (leader != null
+            && (!leader.last.leading().containsKey(pipeline)
+                || leader.arriving().contains(pipeline)));
   }
 
   private Advice advice(Set<String> led) {

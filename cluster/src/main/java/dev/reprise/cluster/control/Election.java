@@ -92,6 +92,11 @@ final class Election {
     return term == null ? 0 : detector.silentMillis(term.controller());
   }
 
+  /** Whether the controller is gone by its pulse too, so that its successor awaits the store. */
+  boolean isVacant() {
+    return lost() && context.now() - pulseSeenAt > SILENCE_MILLIS;
+  }
+
   void tick() {
     // A full store refuses the pulse, which says nothing against a controller that still talks.
     if (context.storeFull() && !lost()) {
@@ -229,7 +234,11 @@ final class Election {
   private void count() {
     int electors = electors().size();
     // Of two nodes neither is a majority, but a connection that closes on a talker means a death.
-    boolean alone = electors == 1 && closed && silentMillis() <= Context.SHORT_SILENCE_MILLIS;
+    boolean alone =
+        electors == 1
+            && closed
+            && silentMillis() <= Context.SHORT_SILENCE_MILLIS
+            && !context.isWaking();
     if (lost() && (2 * supporters.size() > electors + 1 || alone)) {
       claim();
     }

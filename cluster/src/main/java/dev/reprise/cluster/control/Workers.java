@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's share of each attempt, at most one a pipeline. A share runs only while its leader
- * steers it. It also watches its links to the attempt's other nodes, which the leader can't see.
+ * steers it, or has handed it over and the next is on its way. It also watches its links to the attempt's other nodes, which the leader can't see.
  */
 final class Workers {
   private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
@@ -132,6 +132,21 @@ final class Workers {
 
   Set<String> pipelines() {
     return shares.keySet();
+  }
+
+  /** The pipelines whose tasks here run on for a next leader. */
+  List<String> awaitingLeaders() {
+    return shares.values().stream().filter(it -> it.handingOver).map(it -> it.pipeline).toList();
+  }
+
+  /** A leader that is on its way waits for the store, and that is not silence. */
+  void leadersComing(List<String> pipelines) {
+    for (String pipeline : pipelines) {
+      Share share = shares.get(pipeline);
+      if (share != null && share.handingOver) {
+        share.steeredAt = context.now();
+      }
+    }
   }
 
   void receive(Member leader, ControlMessage.ToWorker order) {

@@ -266,7 +266,6 @@ final class Attempt {
   boolean canHandOver(History history) {
     return canMove()
         && cautiousEpochs == 0
-        && !captures.isForfeited(number, openEpoch)
         && renamedFiles(List.of()).problem(history.snapshots()) == null;
   }
 
@@ -478,10 +477,14 @@ final class Attempt {
     } else if (phase == Phase.RUNNING && committed && !handingOver && crew.allReady()) {
       // A node that has yet to answer this leader would report to the last one. It needs no leader
       // to pass a barrier, which can come among its batches.
-      if (leaderLeaves && isReadyToHandOver(history)) {
+      boolean ready = leaderLeaves && isReadyToHandOver(history);
+      if (ready && !captures.isForfeited(number, openEpoch)) {
         handingOver = true;
         steer();
       } else if (mayEndEpoch) {
+        if (ready) {
+          timer.endNow(); // Only this leader knows that the epoch has lost logs.
+        }
         considerBarrier(history, outputsBusy);
       }
     }

@@ -58,6 +58,9 @@ public final class Leader {
 
   private record Loaded(History history, RestoreGuard.Evidence evidence) {}
 
+  /** An attempt that an earlier leader has handed over, and where it runs. */
+  private record Takeover(long attempt, Seating seating, Baton baton) {}
+
   private final Context context;
   private final String pipeline;
   private final Fence fence;
@@ -89,6 +92,9 @@ public final class Leader {
 
   private long verifiedTerm;
   private @Nullable Attempt attempt;
+
+  /** What it has tried to take over. That write may land though it fails. */
+  private @Nullable Takeover takeover;
 
   private boolean stopped;
 
@@ -142,6 +148,11 @@ public final class Leader {
   /** Whether it has read the manifest, and found no reason to stop. */
   public boolean inOffice() {
     return history != null;
+  }
+
+  /** Whether it has yet to fence earlier leaders, or to take over what one of them left. */
+  public boolean isArriving() {
+    return !stopped && (history == null || !history.fence().equals(fence) || takeover != null);
   }
 
   /** Whether it has yet to list an epoch, or may yet commit one. */
@@ -402,6 +413,17 @@ public final class Leader {
       context.env.sampling().offer(pipeline, read);
       context.env.remember(read);
       captures.adopt(read);
+      finishTakeover(read);
+    }
+  }
+
+  private void finishTakeover(History now) {
+    Takeover tried = takeover;
+    if (tried != null && now.baton() == null) {
+      takeover = null;
+      if (now.fence().equals(fence) && now.attempt() == tried.attempt) {
+        lead(now, tried.seating, tried.baton);
+      }
     }
   }
 
@@ -452,8 +474,7 @@ public final class Leader {
       if (!tasksRun()) {
         cursors.propose(draft);
       }
-      seating = proposeTakeover(draft);
-      seating = seating == null ? proposeAttempt(draft) : seating;
+      seating = proposeTakeover(draft) ? null : proposeAttempt(draft);
       movePolicy.propose(draft);
       backlog.propose(draft);
       // The first change is written even if empty, because it fences earlier leaders.
@@ -491,8 +512,7 @@ public final class Leader {
           acted |= !draft.entries().isEmpty();
           adopt(appended.history(), begunAt);
           if (appended.written() && toDeploy != null && !stopped) {
-            boolean left = draft.entries().contains(new Entry.TakenOver());
-            lead(appended.history(), toDeploy, left ? base.baton() : null);
+            lead(appended.history(), toDeploy, null);
           }
         });
   }
@@ -517,15 +537,18 @@ public final class Leader {
     }
   }
 
-  /** Returns where the attempt runs that it proposed to take over, or null. */
-  private @Nullable Seating proposeTakeover(ChangeDraft draft) {
+  /** Returns whether it proposed to take an attempt over. */
+  private boolean proposeTakeover(ChangeDraft draft) {
     History next = draft.history();
+    Baton baton = next.baton();
     Seating seating =
         attempt == null && guard.allows(next) ? Batons.seatingLeft(context, next) : null;
-    if (seating != null) {
+    takeover =
+        baton == null || seating == null ? null : new Takeover(next.attempt(), seating, baton);
+    if (takeover != null) {
       draft.add(new Entry.TakenOver());
     }
-    return seating;
+    return takeover != null;
   }
 
   private void proposeEpochs(ChangeDraft draft) {

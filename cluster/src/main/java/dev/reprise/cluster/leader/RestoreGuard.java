@@ -8,7 +8,6 @@ import dev.reprise.connect.sink.ForeignEpoch;
 import dev.reprise.connect.sink.PartSink;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
-import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Ancestry;
@@ -53,7 +52,7 @@ final class RestoreGuard {
   private String home = "";
 
   /** Nodes report before they join, and commands before they upgrade. */
-  private Set<Member> heardMembers;
+  private Set<String> heardWitnesses;
 
   private long heardRoster = -1;
   private @Nullable String heardVersion;
@@ -63,7 +62,7 @@ final class RestoreGuard {
     this.pipeline = pipeline;
 
     job = new BlockingJob(context, "look for signs of a restore", wake);
-    heardMembers = Set.copyOf(context.roster().members());
+    heardWitnesses = context.witnesses();
   }
 
   /** Blocks. */
@@ -83,8 +82,8 @@ final class RestoreGuard {
     if (!job.idle() || (roster == heardRoster && version.equals(heardVersion))) {
       return;
     }
-    Set<Member> members = Set.copyOf(context.roster().members());
-    if (heardMembers.containsAll(members) && version.equals(heardVersion)) {
+    Set<String> witnesses = context.witnesses();
+    if (heardWitnesses.containsAll(witnesses) && version.equals(heardVersion)) {
       heardRoster = roster;
       return;
     }
@@ -92,7 +91,7 @@ final class RestoreGuard {
         () -> Footprint.reported(context.env.store(), pipeline),
         found -> {
           reported.addAll(found);
-          heardMembers = members;
+          heardWitnesses = witnesses;
           heardVersion = version;
         });
   }

@@ -27,7 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +56,8 @@ final class KeptFootprints {
   private final Map<String, Stamp> written = new HashMap<>();
 
   private boolean failing;
+
+  private volatile boolean anyReported;
 
   KeptFootprints(Store store, Store disk, Secret secret) {
     this.store = store;
@@ -135,13 +136,12 @@ final class KeptFootprints {
    * the node joins.
    */
   boolean reportLosses() throws IOException {
-    var any = new AtomicBoolean();
     Parallel.forEach(
         Thread::startVirtualThread,
         disk.list("", ""),
         file -> {
           try {
-            reportLoss(file.name(), any);
+            reportLoss(file.name());
           } catch (IOException | RuntimeException e) {
             LOG.warn(
                 "Can't check whether the store has lost commits of {}: {}",
@@ -149,11 +149,15 @@ final class KeptFootprints {
                 e.toString());
           }
         });
-    return any.get();
+    return anyReported;
+  }
+
+  boolean anyReported() {
+    return anyReported;
   }
 
   /** A lost fork and a later one of its name are of one family, so only their ids differ. */
-  private void reportLoss(String file, AtomicBoolean reported) throws IOException {
+  private void reportLoss(String file) throws IOException {
     Footprint footprint = VersionedJson.open(file, disk.read(file), Footprint.class);
     String uniqueName = file.endsWith(TASKS) ? file.substring(0, file.lastIndexOf(TASKS)) : file;
     String pipeline = footprint.stamp().pipeline();
@@ -163,7 +167,7 @@ final class KeptFootprints {
         && !footprint.stamp().isOf(history)
         && footprint.awaitsRestore(history)) {
       footprint.report(store, pipeline);
-      reported.set(true);
+      anyReported = true;
     }
   }
 

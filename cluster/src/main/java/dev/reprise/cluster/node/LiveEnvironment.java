@@ -404,6 +404,11 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   }
 
   @Override
+  public boolean reportedLosses() {
+    return footprints.anyReported();
+  }
+
+  @Override
   public String storeHome() throws IOException {
     return StoreHome.of(store);
   }

@@ -1,5 +1,7 @@
 package dev.reprise.cluster.simulation;
 
+import java.util.function.ToLongBiFunction;
+import java.util.function.Predicate;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import java.util.List;
@@ -22,6 +24,12 @@ final class Bucket {
 
   /** The share of calls that fail before they land, after they land, or long before they land. */
   double flakiness;
+
+  /** How much longer than usual a host's call about a name takes to arrive. */
+  ToLongBiFunction<Host, String> stallMillis = (_, _) -> 0;
+
+  /** Asked once a call about a name has had its effect. */
+  Predicate<String> losesReply = _ -> false;
 
   BiConsumer<String, byte[]> written = (_, _) -> {};
   Consumer<String> deleted = _ -> {};

@@ -516,6 +516,10 @@ final class ModelTasks implements NodeShare {
     }
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   boolean hasOnlyKeyedTasks() {
     return !tasks.isEmpty() && arriving.isEmpty() && tasks.stream().noneMatch(ModelTasks::isSource);
   }

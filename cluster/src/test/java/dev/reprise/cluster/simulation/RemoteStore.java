@@ -133,6 +133,10 @@ class RemoteStore implements Store {
     Timeline time = host.time;
     host.world.calling(host, bucket, name);
     travel();
+    long stall = bucket.stallMillis.applyAsLong(host, name);
+    if (stall > 0) {
+      Fiber.suspend(resume -> host.after(stall, resume));
+    }
     while (bucket.hangs) {
       Fiber.suspend(resume -> host.after(1_000, resume));
     }
@@ -155,8 +159,9 @@ class RemoteStore implements Store {
       throw new IOException("the call timed out");
     }
     T result = effect.apply();
+    boolean lost = bucket.losesReply.test(name);
     travel();
-    if (mishap == 2) {
+    if (mishap == 2 || lost) {
       throw new IOException("the reply was lost");
     }
     return result;

@@ -57,6 +57,8 @@ final class SimulatedNode extends Host implements Environment {
   /** The last that it deployed. */
   ModelTasks tasks;
 
+  boolean reportedLosses;
+
   Illness illness = Illness.NONE;
 
   /** How many uploads share this node's link, each taking its part of it. */
@@ -155,6 +157,11 @@ final class SimulatedNode extends Host implements Environment {
   /** Its disk never outlasts a restore, which leaves the most to the marks. */
   @Override
   public void remember(History history) {}
+
+  @Override
+  public boolean reportedLosses() {
+    return reportedLosses;
+  }
 
   @Override
   public LoadedSink sink(Submission submission, String output, String url) {

@@ -425,6 +425,7 @@ class TaskMovesTest {
 
       rig.timeUntil(() -> ledger.history().lastEpoch() > 2);
       assertThat(rig.leader("p")).isNotEqualTo(leader);
+      assertThat(ledger.history().attempt()).as(rig.time::story).isOne();
     }
   }
 

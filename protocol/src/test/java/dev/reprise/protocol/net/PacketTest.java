@@ -164,7 +164,9 @@ class PacketTest {
                 false,
                 false,
                 5,
-                9),
+                9,
+                List.of("p"),
+                List.of("a")),
             new ControlMessage.Heartbeat(
                 1,
                 2,
@@ -186,7 +188,8 @@ class PacketTest {
                 false,
                 4,
                 5,
-                Map.of("p", 9L)),
+                Map.of("p", 9L),
+                new ControlMessage.Leadership(List.of("p"), List.of("q"), true)),
             new ControlMessage.Canvassed(1, true),
             new ControlMessage.Steer(
                 "p",
