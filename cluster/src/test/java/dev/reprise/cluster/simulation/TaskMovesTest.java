@@ -425,8 +425,53 @@ class TaskMovesTest {
 
       rig.timeUntil(() -> ledger.history().lastEpoch() > 2);
       assertThat(rig.leader("p")).isNotEqualTo(leader);
-      assertThat(ledger.history().attempt()).as(rig.time::story).isOne();
     }
+  }
+
+  @Test
+  void aLeaderThatHasGivenUpAnEpochsLogsHandsOverAfterItsBarrier() {
+    var rig = new Rig(1, 3);
+    rig.world.logsBeginEarly = true;
+    rig.world.everFull = true;
+    rig.status(World.submission("p", 3, Rig.ENDLESS, 60_000, World.OPERATORS, Retention.DEFAULT));
+    rig.time.run(3_000);
+    Ledger ledger = rig.world.ledger("p");
+    SimulatedNode leader = rig.leader("p");
+    for (int i = 0; i < 50; i++) {
+      leader.sawFullStore();
+      rig.time.run(100);
+    }
+
+    rig.world.ask(new Request.Drain(leader.member.address(), false), _ -> {});
+    rig.time.run(10_000);
+
+    assertThat(rig.leader("p")).isNotEqualTo(leader);
+    assertThat(ledger.history().attempt()).as(rig.time::story).isOne();
+  }
+
+  @Test
+  void aLeaderThatGivesThemUpAsItsTasksMoveDoesSoToo() {
+    var rig = new Rig(1, 3);
+    rig.world.logsBeginEarly = true;
+    rig.world.everFull = true;
+    rig.status(World.submission("p", 3, Rig.ENDLESS, 60_000, World.OPERATORS, Retention.DEFAULT));
+    rig.time.run(3_000);
+    Ledger ledger = rig.world.ledger("p");
+    SimulatedNode leader = rig.leader("p");
+    rig.world.intercepts = sent -> Step.TAKE_OVER.begins.test(sent.message());
+    rig.world.ask(new Request.Drain(leader.member.address(), false), _ -> {});
+    rig.timeUntil(() -> ledger.history().moves() != null);
+    for (int i = 0; i < 25; i++) {
+      leader.sawFullStore();
+      rig.time.run(100);
+    }
+
+    rig.world.intercepts = _ -> false;
+    rig.time.run(10_000);
+
+    assertThat(ledger.history().epoch(2).map(Epoch::status)).contains(Epoch.Status.GAP);
+    assertThat(rig.leader("p")).isNotEqualTo(leader);
+    assertThat(ledger.history().attempt()).as(rig.time::story).isOne();
   }
 
   @Test
