@@ -4,9 +4,9 @@
 
 **Cause.** To make room, a leader deletes the logs of an epoch whose commit it has not proposed, and remembers only in memory that this will be a gap. That was safe while an attempt ended with its leader. Since handovers, the next leader can commit that epoch, and the nodes still report its logs as landed.
 
-**Fix.** A leader does not hand over an epoch whose logs it has given up, and ends the attempt at a barrier instead. Once it has begun to hand over, it gives up no open epoch's logs.
+**Fix.** A leader does not hand over an epoch whose logs it has given up, but ends that epoch at once and hands over the next. Once it has begun to hand over, it gives up no open epoch's logs.
 The baton could have carried the fact, but a node of 0.7.0 would not heed it.
 
 **Test.** `TaskMovesTest.theNextLeaderListsNoEpochWhoseLogsTheLastGaveUpForRoom` broke the ledger's "a capture is whole when it is listed" without the fix. The simulation used to write all of an epoch's logs at its end, so it had none to delete.
 
-**Cost.** Draining a leader on a full store may restart its pipeline, with no rollback.
+**Cost.** Draining a leader on a full store may take one more commit. The first fix ended the attempt instead, which broke the guarantee of moves. `TaskMovesTest.aLeaderThatHasGivenUpAnEpochsLogsHandsOverAfterItsBarrier` and the test after it failed with that.
