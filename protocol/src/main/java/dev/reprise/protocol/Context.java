@@ -1,8 +1,8 @@
 package dev.reprise.protocol;
 
-import java.util.Set;
-import java.util.List;
 import dev.reprise.store.manifest.FeatureLevel;
+import java.util.List;
+import java.util.Set;
 
 /** What all the roles on one node share. */
 public final class Context {

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's share of each attempt, at most one a pipeline. A share runs only while its leader
- * steers it, or has handed it over and the next is on its way. It also watches its links to the attempt's other nodes, which the leader can't see.
+ * steers it, or has handed it over and the next is on its way. It also watches its links to the
+ * attempt's other nodes, which the leader can't see.
  */
 final class Workers {
   private static final Logger LOG = LoggerFactory.getLogger(Workers.class);

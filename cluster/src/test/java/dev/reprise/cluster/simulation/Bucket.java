@@ -1,7 +1,5 @@
 package dev.reprise.cluster.simulation;
 
-import java.util.function.ToLongBiFunction;
-import java.util.function.Predicate;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import java.util.List;
@@ -9,6 +7,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 
 /** What a store really holds, and how it is misbehaving. {@link RemoteStore} is the way to it. */
 final class Bucket {
