@@ -331,7 +331,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   @Override
   public long patienceNanos() {
-    return behind() ? Long.MAX_VALUE : lingerNanos;
+    return Math.min(shuffles.patienceNanos(), behind() ? Long.MAX_VALUE : lingerNanos);
   }
 
   @Override

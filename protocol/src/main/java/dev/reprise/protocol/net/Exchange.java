@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
 public final class Exchange implements AutoCloseable {
   private static final int CALLS_AT_ONCE = 8;
   private static final long TICK_NANOS = 2_000_000;
-  private static final long LONGEST_TICK_NANOS = 16 * TICK_NANOS;
+  private static final int MOST_TICKS = 16;
   private static final int NODES_A_TICK = 4;
 
   private record Address(String node, String name) {}
@@ -58,7 +58,7 @@ public final class Exchange implements AutoCloseable {
     if (isToCall(node)) {
       toCall.add(link);
     }
-    return link.open(name, this::lose, this::tickNanos);
+    return link.open(name, this::lose, () -> tickNanos(peers, patienceNanos.getAsLong()));
   }
 
   /** One of each two nodes calls, and each calls about half of its peers. */
@@ -86,11 +86,12 @@ public final class Exchange implements AutoCloseable {
 
   /**
    * How long frames may wait for a fuller packet. With many peers that is longer, so that a node
-   * sends no more packets in all. Records that have no latency to save wait four times as long.
+   * sends no more packets in all. Records that have the patience wait up to four times as long.
    */
-  private long tickNanos() {
-    long tick = TICK_NANOS * Integer.highestOneBit(Math.max(1, (peers + 1) / NODES_A_TICK));
-    return Math.min(patienceNanos.getAsLong() >= 4 * tick ? 4 * tick : tick, LONGEST_TICK_NANOS);
+  static long tickNanos(int peers, long patienceNanos) {
+    int ticks = Math.clamp(Integer.highestOneBit((peers + 1) / NODES_A_TICK), 1, MOST_TICKS);
+    long tick = ticks * TICK_NANOS;
+    return tick * Math.clamp(Long.highestOneBit(patienceNanos / tick), 1, 4);
   }
 
   private void lose(String why) {

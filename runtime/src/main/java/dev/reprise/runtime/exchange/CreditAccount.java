@@ -43,6 +43,7 @@ final class CreditAccount {
 
   private final Plan.Task consumer;
   private final QueueLimit limit;
+  private final SpareCredit.Part spare;
 
   /** False for a table's rows, or if the consumer's node may be below {@link Gate#PACED_CREDIT}. */
   private final boolean paced;
@@ -61,7 +62,8 @@ final class CreditAccount {
   volatile int ownPercent = 100;
 
   /** It must be given its {@link #terms} before any batch. */
-  CreditAccount(Plan.Task consumer, QueueLimit limit, boolean paced) {
+  CreditAccount(Plan.Task consumer, QueueLimit limit, SpareCredit spare, boolean paced) {
+    this.spare = spare.new Part();
     this.limit = limit;
     this.consumer = consumer;
     this.paced = paced;
@@ -124,6 +126,10 @@ final class CreditAccount {
   private @Nullable Unsent admit() {
     long earned = earnedBytes();
     long left = Math.min(limit.room(earned), paced ? earned : Long.MAX_VALUE);
+    spare.update(left, inFlightUpTo(Long.MAX_VALUE));
+    if (spare.loan() > 0 && limit.mayBorrow(epochs.getFirst().epoch)) {
+      left += spare.loan();
+    }
     for (EpochSpending epoch : epochs) {
       if (epoch.inFlight < left + (epoch.epoch < movedIn ? 0 : roomToMove)
           && !epoch.waiting.isEmpty()) {
@@ -195,12 +201,16 @@ final class CreditAccount {
   /** What is in flight beyond the credit, as a producer in this epoch counts it. */
   long overdraft(long epoch) {
     try (var _ = lock.hold()) {
-      long inFlight = 0;
-      for (EpochSpending each : epochs) {
-        inFlight += each.epoch <= epoch ? each.inFlight : 0;
-      }
-      return Math.max(0, inFlight - limit.room(earnedBytes()) - roomToMove);
+      return Math.max(0, inFlightUpTo(epoch) - limit.room(earnedBytes()) - roomToMove);
     }
+  }
+
+  private long inFlightUpTo(long epoch) {
+    long inFlight = 0;
+    for (EpochSpending each : epochs) {
+      inFlight += each.epoch <= epoch ? each.inFlight : 0;
+    }
+    return inFlight;
   }
 
   /**

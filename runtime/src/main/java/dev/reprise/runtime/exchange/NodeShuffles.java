@@ -40,7 +40,11 @@ public final class NodeShuffles implements Peer {
 
   private static final long ROOM_OF_A_NODE = 64 << 20;
 
+  /** With fewer, credit would come back too late to grow. */
+  private static final int WAITS_A_HORIZON = 7;
+
   private final Plan plan;
+  private final long patienceNanos;
   private final DriverClock clock;
   private final Predicate<Peer> paced;
   private final List<SendingEnd> sending = new ArrayList<>();
@@ -85,6 +89,8 @@ public final class NodeShuffles implements Peer {
       sending.add(new SendingEnd(shuffle, this, nodeOf, paced, queues, caution, clock));
       receiving.add(new ReceivingEnd(shuffle, nodeOf, clock, delays));
     }
+    int channels = sending.stream().mapToInt(it -> it.shuffle.channels()).min().orElse(1);
+    this.patienceNanos = QueueLimit.horizonNanos(channels) / WAITS_A_HORIZON;
     Map<String, List<SendingEnd>> lastEndsFrom = new HashMap<>();
     for (SendingEnd end : sending.reversed()) {
       List<SendingEnd> last = lastEndsFrom.getOrDefault(end.shuffle.target(), List.of(end));
@@ -101,6 +107,11 @@ public final class NodeShuffles implements Peer {
                     .filter(it -> it.shuffle.target().equals(task.operator().name()))
                     .toArray(ReceivingEnd[]::new))
             .toArray(ReceivingEnd[][]::new);
+  }
+
+  /** How long its batches and grants may wait on a link without starving a producer of credit. */
+  public long patienceNanos() {
+    return patienceNanos;
   }
 
   private List<Peer> nodes(IntPredicate here, IntFunction<Peer> remote) {

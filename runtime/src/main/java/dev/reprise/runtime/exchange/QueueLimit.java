@@ -42,6 +42,9 @@ final class QueueLimit {
   /** One long silence may be a pause. */
   private long lastSilenceNanos;
 
+  /** Whether the last timed batch waited for longer than a horizon. */
+  private boolean late;
+
   private boolean atItsLeast;
   private long roundTripNanos;
 
@@ -60,11 +63,7 @@ final class QueueLimit {
    */
   QueueLimit(
       int channels, int queues, LongSupplier takenAtTheEnd, Caution caution, LongSupplier nanos) {
-    long horizon =
-        Math.clamp(
-            channels * HORIZON_NANOS_A_CHANNEL,
-            RecentWork.USUAL_HORIZON_NANOS,
-            LONGEST_HORIZON_NANOS);
+    long horizon = horizonNanos(channels);
     this.taken = new RecentWork(horizon, queues);
     this.justTaken = new RecentWork(horizon, 1);
     this.takenAtTheEnd = takenAtTheEnd;
@@ -73,6 +72,11 @@ final class QueueLimit {
     this.share = 1.0 / channels;
     this.clock = nanos;
     this.takenAt = nanos.getAsLong();
+  }
+
+  static long horizonNanos(int channels) {
+    return Math.clamp(
+        channels * HORIZON_NANOS_A_CHANNEL, RecentWork.USUAL_HORIZON_NANOS, LONGEST_HORIZON_NANOS);
   }
 
   /** Says that the node has so many of the consumer's channels, and sets its bounds. */
@@ -97,6 +101,7 @@ final class QueueLimit {
     long now = clock.getAsLong();
     silenceNanos = Math.max(silenceNanos, now - Math.max(sentAt, takenAt));
     if (awaited > 0 && cost >= awaited) {
+      late = now - sentAt > horizonNanos(channels);
       // A short queue is silent for a round trip or for one record, and no batch beats the link.
       roundTripNanos =
           atItsLeast
@@ -131,6 +136,11 @@ final class QueueLimit {
     }
     long most = 1 + (long) (share * RECORD_BYTES * caution.mostRecords(epochs));
     return Math.clamp(work, (long) (share * LEAST_BYTES), most);
+  }
+
+  /** Whether the queue may have {@link SpareCredit} too, as nothing says that it is long. */
+  boolean mayBorrow(long epochs) {
+    return !late && caution.mostRecords(epochs) == Integer.MAX_VALUE;
   }
 
   /** The most that memory allows, for a queue that could be so many {@link #bytes} long. */

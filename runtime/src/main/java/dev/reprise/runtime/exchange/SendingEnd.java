@@ -53,12 +53,13 @@ final class SendingEnd {
     this.shuffle = shuffle;
     this.here = here;
     this.destinations = new ByEpoch<>(destinations(nodeOf));
+    var spare = new SpareCredit(shuffle.consumers().size());
     for (Plan.Task consumer : shuffle.consumers()) {
       var limit =
           new QueueLimit(
               shuffle.channels(), queuesInARow, this::takenAtTheEnd, caution, clock::nanos);
       boolean isPaced = paced.test(nodeOf.apply(consumer.id())) && !shuffle.carriesATable();
-      accounts.add(new CreditAccount(consumer, limit, isPaced));
+      accounts.add(new CreditAccount(consumer, limit, spare, isPaced));
     }
     setTerms(destinations.newest());
   }
