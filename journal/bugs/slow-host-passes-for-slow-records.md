@@ -14,6 +14,8 @@
 
 **What we rejected.** The task's own processor time would let sixteen tasks on two cores each queue a minute of work. Leaving out all waits for credit would miss a long queue before a slow step, whose own queue is short. Counting them all would blame every task that feeds a slow host.
 
+**What failed on the way.** The first version could send a negative share, when a host stopped a task between reading the clock and telling its meter. The receiver hung up on that. A benchmark with slow spells restarted once in six runs, which we put down to this, though its logs were not kept.
+
 **Tests.** `BacklogAndBarrierTest.quickRecordsOnASlowHostAreNotReported` failed both ways before the fix. `soIsALongQueueBeforeTheStepWhoseRecordsAreSlow` guards the third part.
 
 **Cost.** A frame of a few bytes to each sending node when a task's load changes. Below feature level 8 none is sent, so a task that waits for a slow host's credit can still be called swamped.

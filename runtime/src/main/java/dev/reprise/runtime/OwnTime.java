@@ -35,7 +35,8 @@ final class OwnTime {
     blocked += WEIGHT_OF_A_LOOK * ((blocks ? 1 : 0) - blocked);
     long busy = now.busy - last.busy;
     double working = Math.min((double) busy, now.core - last.core + blocked * busy);
-    double own = working + shareOfWaits * (now.backPressured - last.backPressured);
+    // The meter may give time that it had counted to another activity.
+    double own = Math.max(0, working + shareOfWaits * (now.backPressured - last.backPressured));
     share = Math.min(1, own / Math.max(1, now.wall - last.wall));
     nanos += (long) own;
     last = now;

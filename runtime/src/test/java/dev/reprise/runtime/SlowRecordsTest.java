@@ -93,6 +93,21 @@ class SlowRecordsTest {
                 1, doneAtLook.applyAsLong(now / (250 * MILLI)), records, waitNanos, now, now));
   }
 
+  /** A task dates a change of activity by a time that it read before its host stopped it. */
+  @Test
+  void timeThatTheMeterTakesBackLeavesNoNegativeShareToSend() {
+    var meter = new TaskMeter(0);
+    var own = new OwnTime(meter.totals(0, 0));
+    meter.begin(TaskMeter.Activity.BUSY, 0);
+    own.look(meter.totals(MILLI, 400 * MILLI), false, 1);
+
+    meter.begin(TaskMeter.Activity.IDLE, MILLI);
+    own.look(meter.totals(MILLI, 650 * MILLI), false, 1);
+
+    assertThat(own.share()).isZero();
+    assertThat(own.nanos()).isEqualTo(MILLI);
+  }
+
   @Test
   void aTaskThatHasJustMovedHasHalfAMinuteToWarmUp() {
     var swamping = new Swamping();
