@@ -12,24 +12,45 @@ import java.util.regex.Pattern;
  * and never chooses a row.
  *
  * @param statements in lower case, with no comments or quotation marks
+ * @param foreign the code and the arguments of each trigger that is not in PL/pgSQL
  */
-record TriggerText(List<String> statements) {
+record TriggerText(List<String> statements, List<String> foreign) {
+  private static final String IS_READABLE =
+      "prolang IN (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')";
+
+  /** The whole of the new row, and not one of its fields. */
+  private static final String ROW = "\\bnew(?!\\w|\\.[^*])";
+
+  /** The end of a statement that returns nothing but the new row, the old one or none. */
+  private static final String PLAIN_RETURN =
+      "\\breturn\\b(?>[\\s(),=<>!]|'[^']*'|(new|old|null|coalesce|case|when|then|else|end|in|tg_op)\\b)*+$";
+
   static TriggerText of(Connection connection, PostgresTable table) throws SQLException {
     return new TriggerText(
         Sql.texts(
                 connection,
-                "SELECT DISTINCT prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE "
-                    + KeyForms.SEES_NEW_ROWS,
+                "SELECT DISTINCT prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE %s AND %s"
+                    .formatted(KeyForms.SEES_NEW_ROWS, IS_READABLE),
                 table.oid(),
                 table.oid())
             .stream()
             .map(it -> it.replaceAll("(?s)('[^']*')|--[^\\n]*|/\\*.*?\\*/|\"", "$1"))
             .flatMap(it -> Pattern.compile(";").splitAsStream(it.toLowerCase(Locale.ROOT)))
-            .toList());
+            .toList(),
+        Sql.texts(
+            connection,
+            "SELECT lower(prosrc || ' ' || replace(encode(tgargs, 'escape'), '\\000', ' ')) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE %s AND NOT %s"
+                .formatted(KeyForms.SEES_NEW_ROWS, IS_READABLE),
+            table.oid(),
+            table.oid()));
   }
 
   private static String field(Column column) {
-    return "\\bnew\\." + Pattern.quote(column.name().toLowerCase(Locale.ROOT)) + "(?!\\w)";
+    return "\\bnew\\." + name(column);
+  }
+
+  private static String name(Column column) {
+    return Pattern.quote(column.name().toLowerCase(Locale.ROOT)) + "(?!\\w)";
   }
 
   private static boolean has(String statement, String pattern) {
@@ -38,7 +59,7 @@ record TriggerText(List<String> statements) {
 
   /** A pattern for the column, or the whole row, where it is given a value. */
   private static String target(Column column) {
-    return "(^|\\b(begin|then|else|loop)\\b)\\s*(%1$s|new)\\s*:?=|\\binto\\s[\\w.,\\s]*?(%1$s|\\bnew(?![\\w.]))"
+    return "(^|\\b(begin|then|else|loop)\\b)\\s*(%1$s|new)\\s*:?=|\\bfor(each)?\\s+(%1$s|new\\s)|\\binto\\s[\\w.,\\s]*?(%1$s|\\bnew(?![\\w.]))"
         .formatted(field(column));
   }
 
@@ -52,20 +73,36 @@ record TriggerText(List<String> statements) {
   }
 
   boolean sets(Column column) {
-    return statements.stream().anyMatch(it -> sets(it, column));
+    return mayHideAChange(column) || statements.stream().anyMatch(it -> sets(it, column));
+  }
+
+  /**
+   * Whether the text can't show what becomes of the column: they return another row, reach the new
+   * one by another name or through a procedure, or name the column in another language.
+   */
+  private boolean mayHideAChange(Column column) {
+    String indirect = "\\balias\\s+for\\s+new\\b|\\bcall\\s.*(%s|%s)".formatted(ROW, field(column));
+    return foreign.stream().anyMatch(it -> has(it, "(?<!\\w)" + name(column)))
+        || statements.stream()
+            .anyMatch(it ->
+                has(it, indirect)
+                    || has(it.replaceAll(PLAIN_RETURN, "").replaceAll("'[^']*'", ""), "(^|\\b(begin|then|else|loop))\\s*return\\b"));
   }
 
   /** Whether they read the column and then set it, beyond changing its case or outer spaces. */
   boolean rewrites(Column column) {
     String tidies =
         "=\\s*((lower|upper|btrim|trim)\\s*\\(\\s*)+%s[\\s)]*$".formatted(field(column));
+    String takesAnother =
+        "json(b)?\\s*\\(\\s*new\\s*\\)\\s*->>?\\s*'(?!%s')".formatted(name(column));
     boolean read = false;
     for (String statement : statements) {
-      read |= has(statement.replaceAll(target(column), ""), field(column));
+      String rest = statement.replaceAll(target(column), "").replaceAll(PLAIN_RETURN, "").replaceAll(takesAnother, "");
+      read |= has(rest, field(column)) || has(rest, ROW);
       if (read && sets(statement, column) && !has(statement, tidies)) {
         return true;
       }
     }
-    return false;
+    return mayHideAChange(column);
   }
 }

@@ -65,6 +65,8 @@ class TriggeredKeysTest {
         DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE SEQUENCE numbers;
         CREATE TABLE t (k text, d int, v int, PRIMARY KEY (k, d)) PARTITION BY LIST (d);
         CREATE TABLE u PARTITION OF t DEFAULT;
+        CREATE FUNCTION tidy(r t) RETURNS t LANGUAGE plpgsql
+          AS $$BEGIN r.k = 'x' || r.k; RETURN r; END$$;
         CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$;
         CREATE TRIGGER f BEFORE INSERT ON %s FOR EACH ROW EXECUTE FUNCTION f()
         """
@@ -199,6 +201,13 @@ class TriggeredKeysTest {
         "-- Keeps digits apart.\n new.\"k\" := replace(new.k, '-', '')",
         "IF NEW.v > 0 THEN NEW.k := md5(lower(NEW.k)); END IF",
         "SELECT reverse(NEW.k) INTO NEW.k",
+        "NEW = tidy(NEW)",
+        "SELECT * INTO NEW FROM tidy(NEW)",
+        "RETURN tidy(NEW)",
+        "NEW.k = (tidy(NEW)).k",
+        "DECLARE r t = NEW; BEGIN r.k = 'x' || r.k; RETURN r; END",
+        "DECLARE r ALIAS FOR NEW; BEGIN r.k = 'x' || r.k; END",
+        "FOR NEW IN SELECT * FROM tidy(NEW) LOOP END LOOP",
         "DECLARE old_k text = NEW.k; BEGIN NEW.k = 'x' || old_k; END",
         "NEW = jsonb_populate_record(NEW, jsonb_build_object('k', 'x' || NEW.k))"
       })
@@ -215,6 +224,8 @@ class TriggeredKeysTest {
       strings = {
         "NEW.k := coalesce(NEW.k, 'none')",
         "IF NEW.k IS NULL THEN NEW.k = 'none'; END IF",
+        "NEW.v = length(to_jsonb(NEW)::text) * 0 + NEW.v; RETURN coalesce(NEW, OLD)",
+        "RETURN CASE WHEN TG_OP = 'DELETE' THEN OLD ELSE NEW END",
         "IF NEW.k = 'none' THEN RAISE 'bad key %', NEW.k; END IF",
         "NEW.v = length(NEW.k) / length(NEW.k) /* NEW.k = 'x' || NEW.k; */"
       })
