@@ -20,6 +20,8 @@ public enum InputCompression {
   private static final String GZIP_START = "\037\213\010";
   private static final String ZSTD_START = "(\265/\375";
 
+  private static final int TAR_WORD_AT = 257;
+
   /** What no file of text starts with. */
   private static final Map<String, String> SIGNATURES =
       Map.of(
@@ -66,12 +68,22 @@ public enum InputCompression {
 
   /** What a file that should be text is instead and what to do about it, or null. */
   public static @Nullable String notText(Bytes start) {
+    if (isTar(start)) {
+      return "a tar archive: unpack it";
+    }
     String text = textOf(start);
     return SIGNATURES.keySet().stream()
         .filter(text::startsWith)
         .map(SIGNATURES::get)
         .findAny()
         .orElse(null);
+  }
+
+  /** Its first file's header has this word at a fixed place, and ends it with a zero byte. */
+  private static boolean isTar(Bytes start) {
+    return start.length() >= TAR_WORD_AT + 8
+        && new String(start.array(), start.from() + TAR_WORD_AT, 8, ISO_8859_1)
+            .matches("ustar(\00000|  \000)");
   }
 
   /** The stream fails on a file that is cut short or has anything after its last part. */

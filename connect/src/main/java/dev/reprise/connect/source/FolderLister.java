@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FolderLister {
   private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
+  private static final String DELTA_LOG = "_delta_log";
   private static final int MOST_TRIES = 5;
   private static final String ATTRIBUTES =
       "unix:ino,size,lastModifiedTime,isDirectory,isRegularFile,isSymbolicLink,";
@@ -117,7 +118,10 @@ final class FolderLister {
   private void listObjects(FolderListing listing) throws IOException {
     for (Store.Versioned object : folder.listVersions()) {
       String name = object.name();
-      if (isInput(name) && ("/" + name).contains("//")) {
+      int log = ("/" + name).indexOf("/" + DELTA_LOG + "/");
+      if (log >= 0) {
+        listing.deltaTables.add(name.substring(0, log));
+      } else if (isInput(name) && ("/" + name).contains("//")) {
         refuse(listing, name, "has two slashes in a row in its key: give it another");
       } else if (isInput(name)) {
         FileId version =
@@ -316,6 +320,9 @@ final class FolderLister {
           followLink(child, name);
         }
       } else if (is("isDirectory", stat)) {
+        if (("/" + name).endsWith("/" + DELTA_LOG)) {
+          listing.deltaTables.add(name.substring(0, name.length() - DELTA_LOG.length()));
+        }
         if (!entered.contains(child) && (listing.deep || !isHidden(name))) {
           descend(child, name, linked);
         }

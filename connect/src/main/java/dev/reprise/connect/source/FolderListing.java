@@ -82,6 +82,9 @@ final class FolderListing {
   /** What may be input, or hold some, and can't be read: for each, a sentence that says why. */
   final NavigableMap<String, String> unusable = new TreeMap<>();
 
+  /** What the names start with in each folder that has the log of a Delta table. */
+  final Set<String> deltaTables = new TreeSet<>();
+
   /** Null on S3, and if there was none, or it was swapped while it was listed. */
   @Nullable Directory directory;
 

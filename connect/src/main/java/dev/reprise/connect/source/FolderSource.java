@@ -192,6 +192,13 @@ public final class FolderSource implements Source {
       throw new IllegalArgumentException(listing.unusable.firstEntry().getValue());
     }
     var files = listing.inputs;
+    for (String table : listing.deltaTables) {
+      if (files.keySet().stream().anyMatch(it -> it.startsWith(table))) {
+        throw new IllegalArgumentException(
+            "%s has %s_delta_log, so it holds a Delta table, whose files may have rows that were replaced or deleted; export the table's rows to a folder of their own"
+                .formatted(folder.url(), table));
+      }
+    }
     // If the folder is followed, a second name's task finds it, and names it.
     files.keySet().removeAll(lister.secondNames(listing));
     if (files.isEmpty() && !follow) {

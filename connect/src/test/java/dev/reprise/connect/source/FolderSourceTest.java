@@ -1,5 +1,7 @@
 package dev.reprise.connect.source;
 
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,6 +113,32 @@ class FolderSourceTest {
       out.write(new byte[] {'{', '}', '\n'});
     }
     assertThatThrownBy(() -> readAll(null, 1)).hasMessageContaining("is compressed with deflate");
+  }
+
+  @Test
+  void aTarArchiveIsNamedAsOne() throws IOException {
+    var archive = new ByteArrayOutputStream();
+    try (var tar = new TarArchiveOutputStream(archive)) {
+      var entry = new TarArchiveEntry("a.jsonl");
+      entry.setSize(3);
+      tar.putArchiveEntry(entry);
+      tar.write(new byte[] {'{', '}', '\n'});
+      tar.closeArchiveEntry();
+    }
+    Files.write(dir.resolve("a.tar"), archive.toByteArray());
+    assertThatThrownBy(() -> readAll(null, 1)).hasMessageContaining("is a tar archive");
+  }
+
+  @Test
+  void aDeltaTableIsRefusedIfAnyOfItsFilesIsInput() throws IOException {
+    Files.createDirectories(dir.resolve("table/_delta_log"));
+    Files.writeString(dir.resolve("table/a.old"), "{}\n");
+    Files.writeString(dir.resolve("b.jsonl"), "{}\n");
+    try (Source all = source("", null);
+        Source others = source("?files=*.jsonl", null)) {
+      assertThatThrownBy(all::plan).hasMessageContaining("table/_delta_log");
+      assertThat(others.plan()).hasSize(1);
+    }
   }
 
   @Test

@@ -65,6 +65,29 @@ class ForeignFilesTest {
     assertThat(read(_ -> false, 10)).hasSize(4_990).containsOnly("[]");
   }
 
+  @Test
+  void sparksLegacyDatesKeepTheirDays() throws Exception {
+    Files.copy(Path.of("src/test/resources/spark/legacy-dates.parquet"), dir.resolve("file"));
+    assertThat(read(_ -> true, 0)).containsExactly("[0001-01-01]", "[2027-01-10]");
+  }
+
+  @Test
+  void sparksLegacyInstantsAreRefusedWhereItsCalendarDiffers() throws Exception {
+    write(
+        "SELECT '1900-01-01 00:00:00+00'::TIMESTAMPTZ AS a, '1899-12-31 00:00:00+00'::TIMESTAMPTZ AS b",
+        ", KV_METADATA {'org.apache.spark.version': '2.4.8'}");
+    assertThat(read("a"::equals, 0)).containsExactly("[1900-01-01T00:00:00Z]");
+    assertThatThrownBy(() -> read("b"::equals, 0)).hasStackTraceContaining("legacy calendar");
+  }
+
+  @Test
+  void textThatIsNotUtf8IsRefused() throws Exception {
+    Files.copy(Path.of("src/test/resources/spark/latin-1.parquet"), dir.resolve("file"));
+    assertThatThrownBy(() -> read(_ -> true, 0)).hasMessageContaining("not UTF-8");
+    write("SELECT chr(65533) AS name", "");
+    assertThat(read(_ -> true, 0)).containsExactly("[\uFFFD]");
+  }
+
   private void write(String query, String options) throws Exception {
     DuckDb.run("COPY (%s) TO '%s/file' (FORMAT parquet%s)".formatted(query, dir, options));
   }

@@ -1,5 +1,7 @@
 package dev.reprise.plugins.lake.iceberg;
 
+import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
+import org.apache.parquet.schema.Type;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
@@ -85,12 +87,29 @@ final class SplitsReader implements Source.Reader, Closeable {
             .project(needed)
             .split(split.start(), split.length())
             .createReaderFunc(
-                stored -> GenericParquetReaders.buildReader(needed, stored, constants));
+                stored -> {
+                  stored.getFields().forEach(it -> refuseOldLists(it, needed, split));
+                  return GenericParquetReaders.buildReader(needed, stored, constants);
+                });
     String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (mapping != null) {
       file.withNameMapping(NameMappingParser.fromJson(mapping));
     }
     return deletions.filter(file.build());
+  }
+
+  /** Iceberg's library runs the inner lists together, if a list of lists has only two levels. */
+  private static void refuseOldLists(Type stored, Schema needed, FileScanTask split) {
+    if (stored.isPrimitive()
+        || (stored.getId() != null && needed.findField(stored.getId().intValue()) == null)) {
+      return;
+    } else if (stored.isRepetition(Type.Repetition.REPEATED)
+        && stored.getLogicalTypeAnnotation() instanceof ListLogicalTypeAnnotation) {
+      throw new IllegalArgumentException(
+          "%s has lists within lists in Parquet's legacy form of two levels; have another engine write its rows again"
+              .formatted(split.file().location()));
+    }
+    stored.asGroupType().getFields().forEach(it -> refuseOldLists(it, needed, split));
   }
 
   /** The newest schema with all the columns that deletions go by, since those may be dropped. */

@@ -25,12 +25,14 @@ final class RowAssembler extends GroupConverter {
   record Reading(Converter converter, RowSchema.Type type) {}
 
   private final Consumer<List<@Nullable Object>> done;
+  private final WriterCalendar calendar;
   private final Converter[] converters;
   private final List<Field> fields = new ArrayList<>();
   private final List<Integer> repeated = new ArrayList<>();
   private @Nullable Object[] values = new Object[0];
 
-  RowAssembler(GroupType group, Consumer<List<@Nullable Object>> done) {
+  RowAssembler(GroupType group, WriterCalendar calendar, Consumer<List<@Nullable Object>> done) {
+    this.calendar = calendar;
     this.done = done;
     converters = new Converter[group.getFieldCount()];
     for (Type field : group.getFields()) {
@@ -48,9 +50,9 @@ final class RowAssembler extends GroupConverter {
     }
   }
 
-  private static Reading reading(Type type, Consumer<Object> into) {
+  private Reading reading(Type type, Consumer<Object> into) {
     if (type.isPrimitive()) {
-      return ScalarReader.of(type.asPrimitiveType(), into);
+      return ScalarReader.of(type.asPrimitiveType(), calendar, into);
     }
     GroupType group = type.asGroupType();
     return switch (type.getLogicalTypeAnnotation()) {
@@ -60,14 +62,14 @@ final class RowAssembler extends GroupConverter {
       case MapKeyValueTypeAnnotation _ when !type.isRepetition(Repetition.REPEATED) ->
           mapReading(group, into);
       case null, default -> {
-        var row = new RowAssembler(group, into::accept);
+        var row = new RowAssembler(group, calendar, into::accept);
         yield new Reading(row, nested(TypeName.ROW, row.fields));
       }
     };
   }
 
   /** By the format's rules for old files, the repeated field is sometimes the element itself. */
-  private static Reading listReading(GroupType group, Consumer<Object> into) {
+  private Reading listReading(GroupType group, Consumer<Object> into) {
     Type item = group.getType(0);
     boolean wrapped =
         !item.isPrimitive()
@@ -76,8 +78,7 @@ final class RowAssembler extends GroupConverter {
             && !item.getName().equals("array")
             && !item.getName().equals(group.getName() + "_tuple");
     var outer =
-        new RowAssembler(
-            group,
+        new RowAssembler(group, calendar,
             values -> {
               List<@Nullable Object> items = list(values.getFirst());
               if (wrapped) {
@@ -90,10 +91,9 @@ final class RowAssembler extends GroupConverter {
         wrapped ? nested(TypeName.LIST, outer.itemFields()) : outer.fields.getFirst().type());
   }
 
-  private static Reading mapReading(GroupType group, Consumer<Object> into) {
+  private Reading mapReading(GroupType group, Consumer<Object> into) {
     var outer =
-        new RowAssembler(
-            group,
+        new RowAssembler(group, calendar,
             values -> {
               Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
               list(values.getFirst())

@@ -1,5 +1,7 @@
 package dev.reprise.plugins.lake.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import java.math.BigDecimal;
@@ -7,7 +9,6 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -46,18 +47,18 @@ final class ScalarReader extends PrimitiveConverter {
     this.into = into;
   }
 
-  static RowAssembler.Reading of(PrimitiveType type, Consumer<Object> into) {
-    Meaning meaning = meaning(type);
+  static RowAssembler.Reading of(PrimitiveType type, WriterCalendar calendar, Consumer<Object> into) {
+    Meaning meaning = meaning(type, calendar);
     return new RowAssembler.Reading(
         new ScalarReader(type, meaning.ofStored, into), RowSchema.Type.of(meaning.name));
   }
 
-  private static Meaning meaning(PrimitiveType type) {
+  private static Meaning meaning(PrimitiveType type, WriterCalendar calendar) {
     return switch (type.getLogicalTypeAnnotation()) {
       case StringLogicalTypeAnnotation _, EnumLogicalTypeAnnotation _ ->
-          new Meaning(TypeName.STRING, it -> ((Binary) it).toStringUsingUTF8());
+          new Meaning(TypeName.STRING, it -> text((Binary) it, type));
       case JsonLogicalTypeAnnotation _ ->
-          new Meaning(TypeName.JSON, it -> ((Binary) it).toStringUsingUTF8());
+          new Meaning(TypeName.JSON, it -> text((Binary) it, type));
       case DecimalLogicalTypeAnnotation digits ->
           new Meaning(
               TypeName.DECIMAL,
@@ -66,7 +67,7 @@ final class ScalarReader extends PrimitiveConverter {
                       ? new BigDecimal(new BigInteger(bytes.getBytes()), digits.getScale())
                       : BigDecimal.valueOf(((Number) it).longValue(), digits.getScale()));
       case DateLogicalTypeAnnotation _ ->
-          new Meaning(TypeName.DATE, it -> LocalDate.ofEpochDay((int) it));
+          new Meaning(TypeName.DATE, it -> calendar.date((int) it));
       case TimeLogicalTypeAnnotation time ->
           new Meaning(
               TypeName.TIME,
@@ -74,7 +75,7 @@ final class ScalarReader extends PrimitiveConverter {
                   LocalTime.ofNanoOfDay(
                       ((Number) it).longValue() * ScalarWriters.nanosIn(time.getUnit())));
       case TimestampLogicalTypeAnnotation time when time.isAdjustedToUTC() ->
-          new Meaning(TypeName.INSTANT, it -> instant((long) it, time));
+          new Meaning(TypeName.INSTANT, it -> calendar.checked(instant((long) it, time), false, type.getName()));
       case TimestampLogicalTypeAnnotation time ->
           new Meaning(
               TypeName.TIMESTAMP,
@@ -96,11 +97,22 @@ final class ScalarReader extends PrimitiveConverter {
             case INT64 -> new Meaning(TypeName.LONG, it -> it);
             case FLOAT -> new Meaning(TypeName.FLOAT, it -> it);
             case DOUBLE -> new Meaning(TypeName.DOUBLE, it -> it);
-            case INT96 -> new Meaning(TypeName.INSTANT, it -> julian(((Binary) it).toByteBuffer()));
+            case INT96 -> new Meaning(TypeName.INSTANT, it -> calendar.checked(julian(((Binary) it).toByteBuffer()), true, type.getName()));
             case BINARY, FIXED_LEN_BYTE_ARRAY ->
                 new Meaning(TypeName.BYTES, it -> ((Binary) it).getBytes());
           };
     };
+  }
+
+  /** Different bytes that are not UTF-8 would become the same text. */
+  private static String text(Binary bytes, PrimitiveType column) {
+    String text = bytes.toStringUsingUTF8();
+    if (text.indexOf('\uFFFD') >= 0 && !Arrays.equals(text.getBytes(UTF_8), bytes.getBytes())) {
+      throw new IllegalArgumentException(
+          "'%s' has text that is not UTF-8; write the file again with its text converted, or as bytes"
+              .formatted(column.getName()));
+    }
+    return text;
   }
 
   private static Instant instant(long ticks, TimestampLogicalTypeAnnotation type) {

@@ -1,5 +1,8 @@
 package dev.reprise.plugins.lake.iceberg;
 
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.TableProperties;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -94,6 +97,41 @@ class IcebergTableTest {
       }
     }
     assertThat(rows.names).containsExactlyInAnyOrder("a", "B", "c", "d");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"two", "three"})
+  void anImportedFilesInnerListsStayApartOrItIsRefused(String levels) throws IOException {
+    var lists = Types.ListType.ofOptional(2, Types.ListType.ofOptional(3, Types.IntegerType.get()));
+    write("", rowsOf(ID), List.of());
+    table().updateSchema().addColumn("stops", lists).deleteColumn("id").commit();
+    String mapping = NameMappingParser.toJson(MappingUtil.create(table().schema()));
+    table().updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+    Path file = Path.of("src/test/resources/spark", levels + "-level-lists.parquet");
+    var copy = table().io().newOutputFile(table().location() + "/imported.parquet");
+    try (var out = copy.create()) {
+      Files.copy(file, out);
+    }
+    table()
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table().spec())
+                .withInputFile(copy.toInputFile())
+                .withRecordCount(1)
+                .build())
+        .commit();
+
+    var rows = new Rows();
+    try (Source source = connectors.source("in", url)) {
+      Source.Partition only = source.plan().getFirst();
+      Source.Reader reader = source.open(only, only.start());
+      if (levels.equals("two")) {
+        assertThatThrownBy(() -> reader.read(9, rows)).hasMessageContaining("two levels");
+      } else {
+        var _ = reader.read(9, rows);
+        assertThat(rows.all).hasToString("[[[[1], [2, 3]]]]");
+      }
+    }
   }
 
   @Test
