@@ -1,5 +1,8 @@
 package dev.reprise.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.reprise.incident.search.SearchTerms;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -45,5 +48,38 @@ class ScriptKeysTest {
       assertThat(new TypedKey(key.formatted("10.5", "AQI=", TextNode.valueOf(note))).formsIn(group))
           .contains(stored);
     }
+  }
+
+  @Test
+  void nullIsAKeyAndANestedValueIsRefused(@TempDir Path dir) throws Exception {
+    Path jar =
+        SqlCompiler.compile(
+                """
+                CREATE TABLE trips (lane ROW<src STRING, dst STRING>) WITH ('connector' = 'filesystem', 'path' = 'in', 'format' = 'json');
+                CREATE TABLE counts (n BIGINT) WITH ('connector' = 'blackhole');
+                INSERT INTO counts SELECT COUNT(*) FROM trips GROUP BY lane;
+                """,
+                dir.resolve("script.jar"))
+            .jar();
+    try (PipelineCode code = PipelineCode.load(jar)) {
+      Plan plan = Dataflow.of(code.get(), Map.of()).plan(1, Map.of());
+      Plan.Operator group = plan.operators().getLast();
+      Schema schema = new Schema.Parser().parse(group.keySchema());
+
+      assertThat(new TypedKey("null").formsIn(group))
+          .contains(SchemaJson.encode(schema, "{\"lane\":null}"));
+      for (String typed : List.of("{\"src\":\"a\"}", "{\"lane\":{\"src\":\"a\"}}", "[1]")) {
+        assertThatThrownBy(() -> new TypedKey(typed).check(List.of(plan), group.name()))
+            .hasMessageContaining("only a digest");
+      }
+      new TypedKey("\"[1]\"").check(List.of(plan), group.name());
+    }
+  }
+
+  @Test
+  void aTimestampIsFoundInTheFormThatAvroGivesIt() {
+    var terms = new SearchTerms("", Map.of("ts", "2026-01-04 10:17:00.120"));
+    assertThat(terms.matches("{\"ts\":\"2026-01-04T10:17:00.12Z\"}")).isTrue();
+    assertThat(terms.matches("{\"ts\":\"2026-01-04T10:17:00.12+01:00\"}")).isFalse();
   }
 }

@@ -1,5 +1,8 @@
 package dev.reprise.incident.fetch;
 
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Shape;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -34,9 +37,43 @@ final class ScriptKeys {
 
   private ScriptKeys() {}
 
+  static boolean isOfAScript(Schema key) {
+    return key.getFullName().startsWith("script.Script");
+  }
+
+  /**
+   * The ways to read what was typed for a script's key. A row, an array or a map has none where the
+   * key has only its digest, which depends on types that the plan lacks.
+   */
+  static List<String> readingsOf(String text, Schema key) {
+    JsonNode typed = Trees.of(text);
+    if (text.equals("null") && key.getFields().size() == 1) {
+      String column = Shape.of(key).member(0).jsonName();
+      return List.of(text, JsonNodeFactory.instance.objectNode().putNull(column).toString());
+    }
+    Map<String, Shape> columns = new LinkedHashMap<>();
+    Shape.of(key).members().forEach(it -> columns.put(it.jsonName(), it.shape()));
+    boolean digested =
+        typed.isArray()
+            ? columns.values().stream().allMatch(ScriptKeys::isText)
+            : typed.properties().stream()
+                .anyMatch(it -> {
+                  Shape column = columns.get(it.getKey());
+                  return column == null
+                      ? columns.keySet().stream().noneMatch(typed::has)
+                      : it.getValue().isContainerNode() && isText(column);
+                });
+    return digested ? List.of() : List.of(text);
+  }
+
+  private static boolean isText(Shape column) {
+    return (column.kind() == Kind.NULLABLE ? column.element() : column).kind()
+        == Kind.STRING;
+  }
+
   /** The key itself comes first. */
   static List<byte[]> formsOf(byte[] key, Schema schema) {
-    if (!schema.getFullName().startsWith("script.Script")
+    if (!isOfAScript(schema)
         || !(Trees.of(SchemaJson.print(schema, new ByteReader(key))) instanceof ObjectNode typed)) {
       return List.of(key);
     }

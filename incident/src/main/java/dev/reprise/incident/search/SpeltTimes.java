@@ -17,8 +17,13 @@ final class SpeltTimes {
 
   private SpeltTimes() {}
 
+  /** A time that is typed with no offset also finds that in UTC, as Avro has SQL's TIMESTAMP. */
   static boolean areEqual(String typed, String found) {
-    return valueOf(typed).filter(it -> valueOf(found).equals(Optional.of(it))).isPresent();
+    return valueOf(typed)
+        .filter(it ->
+            valueOf(found).equals(Optional.of(it))
+                || valueOf(found.replaceFirst("Z$", "")).equals(Optional.of(it)))
+        .isPresent();
   }
 
   /** Text that every spelling of a time has, if this is one. */
