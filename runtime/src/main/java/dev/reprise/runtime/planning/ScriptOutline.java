@@ -16,6 +16,10 @@ record ScriptOutline(List<Block> blocks) {
       Pattern.compile("(?m)^(input|operator|output) (\\S+) \\((.*)\\)$");
   private static final Pattern ITEM = Pattern.compile("\n  (?=\\S)");
   private static final Pattern BRANCH = Pattern.compile("\n +and ");
+
+  /** A line, which goes on through the line ends in its literals. */
+  private static final Pattern STEP = Pattern.compile("(?:'[^']*+'|[^\n']++|')++");
+
   private static final Pattern COUNTS_BY_BRANCH =
       Pattern.compile("aggregate COUNT\\(\\*\\) FILTER \\(\\$f\\d+ = 0\\)");
 
@@ -168,9 +172,9 @@ record ScriptOutline(List<Block> blocks) {
     Block source = stage(feed.source);
     return Stream.concat(
         source == null ? Stream.empty() : source.feeds().flatMap(this::stepsOf),
-        feed.steps
-            .lines()
-            .map(String::strip)
+        STEP.matcher(feed.steps)
+            .results()
+            .map(it -> it.group().strip())
             .filter(it -> !it.isEmpty() && !it.equals("shared") && !it.startsWith("read ")));
   }
 }
