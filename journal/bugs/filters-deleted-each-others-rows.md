@@ -12,4 +12,4 @@
 
 **Tests.** In `EarlierRowsTest`, `filtersThatShareATableDeleteByTheOldRow` and `aFilterInDoubtSparesAnotherInsertsRow`. A test pipeline holds no contest, so the first checks only which row deletes.
 
-**Cost.** In such a script, each update is a deletion and a new row. An upgrade that adds the second INSERT, or moves the script to version 3, must drop its filters' operators. A filter in doubt can still delete another pipeline's row.
+**Cost.** In such a script, each update is a deletion and a new row. An upgrade that adds the second INSERT, or moves the script to version 3, must drop its filters' operators. A filter in doubt [now asks](filter-in-doubt-guessed.md).

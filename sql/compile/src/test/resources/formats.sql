@@ -308,3 +308,14 @@ SELECT * FROM t;
 --> [A, B]
 --> [B, C]
 --> [C, D]
+
+-- in: {"id":1234567890123456789.0}
+-- in: {"id":1.234567890123456791e18}
+-- in: {"id":-2.9}
+-- in: {"id":1e-999999999}
+CREATE TABLE t (id BIGINT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT id FROM t
+--> [-2]
+--> [0]
+--> [1234567890123456789]
+--> [1234567890123456791]

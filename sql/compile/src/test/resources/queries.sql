@@ -218,3 +218,95 @@ SELECT MAX(CAST(s AS DATE)) FILTER (WHERE s <> '-'), MIN(CAST(CAST(s AS DATE) AS
 -- in: {"s":"-"}
 -- in: {"s":"2027-01-01"}
 --> [2027-01-01, 2027-01-01, TRUE]
+
+-- Text keeps its fraction when it is compared with a number.
+-- in: {"id":1,"s":"1.50"}
+-- in: {"id":2,"s":"2.0"}
+-- in: {"id":3,"s":"0.75"}
+CREATE TABLE t (id INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s, s = 0, id <> s, s < 2, s > 1, s IN (1, 2), s NOT IN (0, 1), id IN ('1.5', '3'), s BETWEEN 0 AND 1, id BETWEEN '1.5' AND '2.5', s = 1.5, s = 0.8, s IS DISTINCT FROM 1, CASE s WHEN 1 THEN 'one' ELSE 'other' END, NULLIF(id, s), id = '1', id = '1.5' FROM t
+--> [0.75, FALSE, TRUE, TRUE, FALSE, FALSE, TRUE, TRUE, TRUE, FALSE, FALSE, FALSE, TRUE, other, 3, FALSE, FALSE]
+--> [1.50, FALSE, TRUE, TRUE, TRUE, FALSE, TRUE, FALSE, FALSE, FALSE, TRUE, FALSE, TRUE, other, 1, TRUE, FALSE]
+--> [2.0, FALSE, FALSE, FALSE, TRUE, TRUE, TRUE, FALSE, FALSE, TRUE, FALSE, FALSE, TRUE, other, null, FALSE, FALSE]
+
+-- in: {"id":1,"s":"1.50"}
+-- in: {"id":2,"s":"2.0"}
+-- in: {"id":3,"s":"0.75"}
+CREATE TABLE t (id INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT a.s, b.id FROM t a JOIN t b ON a.s = b.id
+--> [2.0, 2]
+
+-- in: {"id":1,"s":"1.50"}
+-- in: {"id":2,"s":"2.0"}
+-- in: {"id":3,"s":"0.75"}
+CREATE TABLE t (id INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s FROM t WHERE s IN (SELECT id FROM t)
+--> [2.0]
+
+-- in: {"id":1,"s":"1.50"}
+-- in: {"id":2,"s":"2.0"}
+-- in: {"id":3,"s":"0.75"}
+CREATE TABLE t (id INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT id FROM t WHERE id IN (SELECT s FROM t)
+--> [2]
+
+-- in: {"id":1,"s":"1.50"}
+-- in: {"id":2,"s":"2.0"}
+-- in: {"id":3,"s":"0.75"}
+CREATE TABLE t (id INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s FROM t WHERE s > (SELECT MIN(id) FROM t)
+--> [1.50]
+--> [2.0]
+
+-- in: {"id":1,"s":"1.50"}
+-- in: {"id":2,"s":"2.0"}
+-- in: {"id":3,"s":"0.75"}
+CREATE TABLE t (id INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s, s = 1, COUNT(*) FROM t GROUP BY s, s = 1 HAVING s > COUNT(*)
+--> [1.50, FALSE, 1]
+--> [2.0, FALSE, 1]
+
+-- in: {"id":1,"s":"1.50"}
+-- in: {"id":2,"s":"2.0"}
+-- in: {"id":3,"s":"0.75"}
+CREATE TABLE t (id INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s FROM t WHERE (id, s) IN ((1, 1), (2, 2))
+--> [2.0]
+
+-- plan version 1
+-- in: {"id":1,"s":"1.50"}
+-- in: {"id":2,"s":"2.0"}
+-- in: {"id":3,"s":"0.75"}
+CREATE TABLE t (id INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s FROM t WHERE s = 0
+--> [0.75]
+
+-- LAG gives its default as it is written.
+-- in: {"c":"GB","n":1}
+-- in: {"c":"FR","n":2}
+CREATE TABLE t (c VARCHAR(2), n INT, pt AS PROCTIME()) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT LAG(c, 1, 'NONE') OVER w, LAG(CAST(c AS CHAR(3)), 1, '-') OVER w, LAG(n, 1, 0.5) OVER w, LAG(n, 1, 0) OVER w, LAG(c, 1, NULL) OVER w FROM t WINDOW w AS (ORDER BY pt)
+--> [GB, GB , 1.0, 1, GB]
+--> [NONE, -, 0.5, 0, null]
+
+-- in: {"ts":"2027-01-01 00:00:00","n":1999}
+-- in: {"ts":"2027-01-01 00:00:00","n":-1}
+-- in: {"ts":"2027-01-01 00:00:00"}
+CREATE TABLE t (ts TIMESTAMP(3), n INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT TIMESTAMPADD(MICROSECOND, n, ts), TIMESTAMPADD(NANOSECOND, n, CAST(ts AS TIMESTAMP(6))), TIMESTAMPADD(MICROSECOND, 5, CAST(ts AS TIMESTAMP_LTZ(6))), TIMESTAMPADD(MICROSECOND, 5, CAST(ts AS DATE)) FROM t
+--> [2026-12-31 23:59:59.999999, 2026-12-31 23:59:59.999999000, 2027-01-01 00:00:00.000005, 2027-01-01]
+--> [2027-01-01 00:00:00.001999, 2027-01-01 00:00:00.000001000, 2027-01-01 00:00:00.000005, 2027-01-01]
+--> [null, null, 2027-01-01 00:00:00.000005, 2027-01-01]
+
+-- in: {"n":0}
+-- in: {"n":5}
+CREATE TABLE t (n INT NOT NULL) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT COUNT(DISTINCT ROW(10 / n, ROW(n, 'a'))) FILTER (WHERE n <> 0) FROM t
+--> [1]
+
+-- in: {"id":1,"s":"1","ms":1}
+-- in: {"id":2,"s":"1.5","ms":2}
+CREATE TABLE t (id BIGINT PRIMARY KEY NOT ENFORCED, s STRING, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT a.s, b.id FROM t a LEFT JOIN t FOR SYSTEM_TIME AS OF a.ts b ON b.id = a.s
+--> [1, 1]
+--> [1.5, null]

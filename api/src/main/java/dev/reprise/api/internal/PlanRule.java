@@ -66,7 +66,20 @@ public enum PlanRule {
 
   /** An argument that is no number, or that may vary. It is blank in a row that does not count. */
   FILTERS_GUARD_ALL_ARGUMENTS(
-      3, "no argument of an aggregate stops the script at a row that its FILTER leaves out");
+      3, "no argument of an aggregate stops the script at a row that its FILTER leaves out"),
+
+  /** It is for tables of several columns, since one word may well be its column's name. */
+  LATER_HEADERS_ARE_BAD(3, "a CSV header that is repeated further down a file is no longer a row"),
+
+  /** Both sides become decimals, where the text used to take the number's type. */
+  TEXT_KEEPS_ITS_FRACTION(
+      3, "text that is compared with a whole number or a decimal no longer loses digits"),
+
+  /** The column takes a type that holds both. */
+  LAG_KEEPS_ITS_DEFAULT(3, "LAG's default is no longer cut to its column's type"),
+
+  /** It used to become an interval, which counts milliseconds. */
+  MICROSECONDS_ARE_ADDED(3, "TIMESTAMPADD adds parts of a millisecond to a timestamp");
 
   /** The plan version of every script that release 0.6.0 or earlier compiled. */
   public static final int FIRST = 1;

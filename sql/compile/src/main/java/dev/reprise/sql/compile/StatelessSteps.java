@@ -72,9 +72,8 @@ record StatelessSteps(Translation translation) {
     if (inputKey == null || changes == null || !in.upserts()) {
       return calc(calc, in, in.row().values("r"));
     }
-    KeyedOutput output = translation.keyedOutput();
     String passed =
-        "new UpsertFilter<%s>(r -> %s, %s, %s, %s).of(%s, %s, %s)"
+        "new UpsertFilter<%s>(r -> %s, %s, %s).of(%s, %s, %s)"
             .formatted(
                 in.row().name(),
                 translation.expressions(in.row().values("r")).isTrue(calc.condition()),
@@ -82,7 +81,6 @@ record StatelessSteps(Translation translation) {
                     || (changes.hasKeyedChanges()
                         && Boolean.FALSE.equals(translation.settings().repeatsChanges())),
                 changes.changes() == Table.Changes.UPSERTS ? translation.ttl() : "StateTtl.NONE",
-                output != null && output.hasOneInsert(),
                 RowKey.keyBy(in, List.copyOf(inputKey)),
                 translation.operator("filter", "each key's last row, and whether it has passed"),
                 in.row().token());

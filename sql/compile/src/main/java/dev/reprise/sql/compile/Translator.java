@@ -63,6 +63,7 @@ final class Translator implements Translation {
   private final OperatorNames outputNames = new OperatorNames();
   private final StepIdentities identities = new StepIdentities();
   private final OrderNeeds orderNeeds;
+  private final Rivals rivals;
   private final DateNeeds dateNeeds = new DateNeeds(identities);
   private final UnseenNeeds unseenNeeds = new UnseenNeeds(identities);
 
@@ -99,7 +100,8 @@ final class Translator implements Translation {
   private record Frame(
       PlanStep step, List<PlanStep> inputs, List<RowFlow> flows, Map<String, String> operators) {}
 
-  Translator(List<InsertPlan> inserts) {
+  Translator(List<InsertPlan> written) {
+    List<InsertPlan> inserts = new Rivals(written).united();
     settings = inserts.getFirst().settings();
     source = new JavaSource(settings.planVersion());
     orderNeeds = new OrderNeeds(identities, settings.follows(PlanRule.ORDER_SURVIVES_SHUFFLES));
@@ -117,7 +119,7 @@ final class Translator implements Translation {
             .toList();
     split.forEach(it -> orderNeeds.add(it.steady()));
     split.forEach(it -> dateNeeds.add(it.steady()));
-    var rivals = new Rivals(split.stream().map(VaryingColumns::steady).toList(), identities);
+    rivals = new Rivals(inserts);
     var keyed = new IdentityHashMap<InsertPlan, KeyedOutput>();
     for (VaryingColumns columns : split) {
       InsertPlan insert = columns.steady();
@@ -128,7 +130,6 @@ final class Translator implements Translation {
             new KeyedOutput(
                 UnseenNeeds.keepsKey(insert),
                 writer.takesUpserts(),
-                rivals.isAlone(insert),
                 writer.takesUpserts() && rivals.sharesItsRows(insert)));
         unseenNeeds.add(insert, writer.takesUpserts());
       }
@@ -171,6 +172,9 @@ final class Translator implements Translation {
           insert.place(),
           "%s takes only inserts, but the query updates its rows (in %s); use the format debezium-json or the connector upsert-kafka"
               .formatted(table.name(), String.join(" and ", feed(rows).updatedBy())));
+    }
+    if (upserts && rows.upserts() && Rivals.filtersChanges(query)) {
+      rows = derived(rows, rows.row(), rivals.withoutDoubts(insert, rows));
     }
     Meaning meaning = retractions(query, rows);
     if (upserts && rows.updates() && !rows.upserts()) {

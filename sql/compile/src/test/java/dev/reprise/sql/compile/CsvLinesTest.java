@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.api.internal.PlanRule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,7 +92,7 @@ class CsvLinesTest {
 
   @Test
   void noRowIsTakenForATitle() {
-    assertThat(rows(script("a STRING, b STRING", true), "x,y\na,b\nz"))
+    assertThat(rows(script("a STRING, b STRING", true, 2), "x,y\na,b\nz"))
         .containsExactly("[a, b]", "[x, y]", "[z, null]");
     assertThat(rows(script("a STRING", true), "x\na")).containsExactly("[a]", "[x]");
     SqlScript longer = script("a STRING, b STRING, c INT", true);
@@ -100,10 +101,27 @@ class CsvLinesTest {
     assertThat(rows(longer, "x,y\na,b")).containsExactly("[a, b, null]", "[x, y, null]");
   }
 
+  @Test
+  void aHeaderFurtherDownIsABadLine() {
+    String joined = "name,city\nann,york\n\uFEFFName, city\nname,bath";
+    assertThat(rows(script("name STRING, city STRING", true), joined))
+        .containsExactly("[ann, york]", "[name, bath]");
+    assertThat(rows(script("name STRING, city STRING", false), joined))
+        .singleElement()
+        .asString()
+        .startsWith("stops: this line repeats the table's header");
+    assertThat(rows(script("a STRING, b STRING", true), "x,y\na,b\nz"))
+        .containsExactly("[x, y]", "[z, null]");
+  }
+
   private static SqlScript script(String columns, boolean ignoring) {
+    return script(columns, ignoring, PlanRule.CURRENT);
+  }
+
+  private static SqlScript script(String columns, boolean ignoring, int planVersion) {
     return SqlScript.of(
         "CREATE TABLE t (%s) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = '%s'); SELECT * FROM t"
-            .formatted(columns, ignoring));
+            .formatted(columns, ignoring), planVersion);
   }
 
   private static List<String> rows(SqlScript script, String file) {

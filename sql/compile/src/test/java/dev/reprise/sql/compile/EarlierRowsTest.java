@@ -2,6 +2,7 @@ package dev.reprise.sql.compile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -109,7 +110,8 @@ class EarlierRowsTest {
   @MethodSource("scripts")
   void theOutputEndsAsTheTableDoes(Input input, Query query, boolean writesChanges)
       throws IOException {
-    SqlScript script = script(input, writesChanges, "INSERT INTO o " + query.text);
+    SqlScript script =
+        script(input, writesChanges, "INSERT INTO o " + shared(false) + query.text);
     for (int seed = 0; seed < Integer.getInteger("seeds", 2); seed++) {
       var random = new Random(seed);
       Map<Integer, Integer> table = new TreeMap<>();
@@ -185,7 +187,7 @@ class EarlierRowsTest {
   @ValueSource(
       strings = {
         "CREATE TABLE p LIKE o; INSERT INTO p SELECT * FROM u",
-        "CREATE TABLE p WITH ('topic' = 'p') LIKE o; INSERT INTO p SELECT * FROM t WHERE n = 1;"
+        "CREATE TABLE p WITH ('topic' = 'p', 'sink.shared' = 'false') LIKE o; INSERT INTO p SELECT * FROM t WHERE n = 1;"
             + " INSERT INTO o SELECT * FROM u"
       })
   void aFilterInDoubtSparesAnotherInsertsRow(String others) {
@@ -197,6 +199,69 @@ class EarlierRowsTest {
     try (var test = TestPipeline.of(script)) {
       assertThat(test.send("t", debezium("u", 7, null, 2, 0)).messages("o")).isEmpty();
     }
+  }
+
+  @Test
+  void aFilterInDoubtAsksWhetherAnotherPipelineWritesItsTable() throws IOException {
+    String insert = "INSERT INTO o %s SELECT * FROM t WHERE n = 1";
+    Message update = debezium("u", 7, null, 2, 0);
+    try (var test = TestPipeline.of(script(Input.TOPIC, false, insert.formatted("")))) {
+      assertThatThrownBy(() -> test.send("t", update).run()).hasStackTraceContaining("sink.shared");
+    }
+    assertThatThrownBy(() -> script(Input.EXPIRING_UPSERTS, false, insert.formatted("")).get())
+        .hasMessageContaining("sink.shared");
+    for (boolean shared : List.of(true, false)) {
+      try (var test =
+          TestPipeline.of(script(Input.TOPIC, false, insert.formatted(shared(shared))))) {
+        assertThat(apply(test.send("t", update).messages("o"), new TreeMap<>(Map.of(7, 1))))
+            .hasSize(shared ? 1 : 0);
+      }
+    }
+  }
+
+  @Test
+  void twoLakeTablesThatGoByTheirOwnNamesAreNoRivals() {
+    String lake = "'connector' = 'iceberg', 'uri' = 'http://catalog.invalid'";
+    String inserts = "CREATE TABLE p LIKE o; " + TWO_FILTERS.replaceFirst("INTO o", "INTO p");
+    assertThatThrownBy(() -> SqlScript.of(LIFETIME + tables(UPSERTS, lake) + inserts).get())
+        .hasMessageContaining("give p the option 'sink.shared'");
+  }
+
+  @Test
+  void anEarlierPlanVersionLeavesARowInDoubtAsItAlwaysHas() {
+    String insert = "INSERT INTO o SELECT * FROM t WHERE n = 1";
+    try (var test = TestPipeline.of(SqlScript.of(LIFETIME + tables(UPSERTS, UPSERTS) + insert, 2))) {
+      assertThat(test.send("t", message(7, row(7, 2))).messages("o")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TWO_FILTERS, "INSERT INTO o SELECT * FROM t WHERE n = 1"})
+  void eachTableThatSharesAFilterSettlesItsOwnDoubts(String others) {
+    String own =
+        "CREATE TABLE p WITH ('topic' = 'p', 'sink.shared' = 'false') LIKE o;"
+            + " INSERT INTO p SELECT * FROM t WHERE n = 1; CREATE TABLE u LIKE t;"
+            + " INSERT INTO o SELECT * FROM u; ";
+    try (var test = TestPipeline.of(script(Input.TOPIC, false, own + others))) {
+      test.send("t", debezium("u", 7, null, 3, 0));
+      assertThat(test.messages("p")).extracting(Message::value).containsExactly((byte[]) null);
+      assertThat(test.messages("o")).isEmpty();
+    }
+  }
+
+  @Test
+  void aTableThatIsDeclaredTwiceIsOneOutputForTheFiltersThatDivideIt() {
+    String inserts =
+        " LIKE o; INSERT INTO o SELECT * FROM t WHERE n = 1;"
+            + " INSERT INTO p SELECT * FROM t WHERE n >= 2";
+    try (var test = TestPipeline.of(script(Input.EXACT, false, "CREATE TABLE p" + inserts))) {
+      assertThat(test.send("t", debezium("u", 7, 2, 3, 0)).messages("o"))
+          .extracting(it -> it.value() == null)
+          .containsExactly(true, false);
+    }
+    assertThatThrownBy(
+            () -> script(Input.EXACT, false, "CREATE TABLE p WITH ('value.fields-include' = 'EXCEPT_KEY')" + inserts).get())
+        .hasMessageContaining("declare the table once");
   }
 
   /** The order's copy in the join expires, while the other side keeps the output's state alive. */
@@ -230,6 +295,10 @@ class EarlierRowsTest {
   private static SqlScript script(Input input, boolean writesChanges, String statements) {
     return SqlScript.of(
         input.settings + tables(input.options, writesChanges ? CHANGES : UPSERTS) + statements);
+  }
+
+  private static String shared(boolean shared) {
+    return "/*+ OPTIONS('sink.shared' = '%s') */ ".formatted(shared);
   }
 
   private static String tables(String input, String output) {

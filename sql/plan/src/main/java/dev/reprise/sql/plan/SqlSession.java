@@ -41,7 +41,7 @@ public final class SqlSession {
   public SqlSession(FunctionCatalog functions, int planVersion) {
     this.functions = functions;
     this.planVersion = planVersion;
-    this.planner = new QueryPlanner(functions);
+    this.planner = new QueryPlanner(functions, () -> this.planVersion);
   }
 
   /**

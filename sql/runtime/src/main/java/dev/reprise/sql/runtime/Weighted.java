@@ -14,6 +14,9 @@ public interface Weighted<R> {
   /** The weight of a deleted row that the script has not had. Only its key can be trusted. */
   int UNSEEN_DELETED = -3;
 
+  /** The weight of a row that fails a filter, if nothing says whether its old row passed. */
+  int IN_DOUBT = -4;
+
   /**
    * 1 for an insertion, and -1 for a retraction. The other weights occur only between a keyed
    * change stream and a keyed output, which may have rows that the script has not written.

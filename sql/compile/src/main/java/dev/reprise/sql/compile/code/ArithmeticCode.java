@@ -120,6 +120,21 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
         type);
   }
 
+  /** TIMESTAMPADD to a timestamp, in a unit that is finer than an interval's. */
+  JavaValue finelyShifted(TimeUnit unit, JavaValue amount, JavaValue time, RelDataType type) {
+    return source.strict(
+        List.of(casts.cast(time, type), amount),
+        it ->
+            JavaValue.notNull(
+                exactly(
+                    it.get(0),
+                    "+",
+                    "Math.floorDiv((long) %s, %dL)"
+                        .formatted(it.get(1), unit == TimeUnit.NANOSECOND ? 1000 : 1),
+                    type),
+                type));
+  }
+
   /** TIMESTAMPDIFF: how many whole units the second time is after the first. */
   JavaValue difference(TimeUnit unit, List<JavaValue> times, RelDataType type) {
     boolean instants =

@@ -171,6 +171,13 @@ public final class ExpressionCode {
       case BINARY, VARBINARY -> "new byte[0]";
       case ARRAY -> "List.of()";
       case MAP -> "Map.of()";
+      case ROW ->
+          source
+              .record(type)
+              .create(
+                  SqlTypes.parts(type).stream()
+                      .map(it -> it.isNullable() ? "null" : blank(it))
+                      .toList());
       default -> "(" + source.type(type) + ") 0";
     };
   }
@@ -228,6 +235,9 @@ public final class ExpressionCode {
       case DIVIDE -> arithmetic.binary("/", values, type);
       case MOD -> arithmetic.binary("%", values, type);
       case MINUS_PREFIX -> arithmetic.negated(values.getFirst());
+      case TIMESTAMP_ADD ->
+          arithmetic.finelyShifted(
+              TimeUnit.valueOf(values.getFirst().code()), values.get(1), values.get(2), type);
       case TIMESTAMP_DIFF ->
           arithmetic.difference(
               TimeUnit.valueOf(values.getFirst().code()), values.subList(1, 3), type);

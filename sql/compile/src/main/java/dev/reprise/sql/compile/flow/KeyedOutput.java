@@ -7,13 +7,12 @@ package dev.reprise.sql.compile.flow;
  * @param hasTheirKey whether its key is the change stream's, so that a deletion needs no other
  *     value
  * @param takesUpserts whether a row replaces the last one of its key
- * @param hasOneInsert whether no other INSERT of the script writes to it
  * @param sharesItsRows whether another INSERT leads to it from the same change stream. A filter
  *     must then delete by an update's old row, which is read before the new one that the other may
  *     write
  */
 public record KeyedOutput(
-    boolean hasTheirKey, boolean takesUpserts, boolean hasOneInsert, boolean sharesItsRows) {
+    boolean hasTheirKey, boolean takesUpserts, boolean sharesItsRows) {
   /**
    * Whether a deletion in this flow needs only its key. One that is yet to become an upsert is
    * stored, in a type that earlier plan versions have fixed.

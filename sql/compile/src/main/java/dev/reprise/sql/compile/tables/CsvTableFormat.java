@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.sql.plan.steps.Rex;
+import java.util.stream.Collectors;
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -52,6 +54,20 @@ final class CsvTableFormat implements TableFormat {
   @Override
   public String annotations(List<Field> columns) {
     return readsFiles && source.follows(PlanRule.CSV_HEADERS) ? "@MayHaveHeader " : "";
+  }
+
+  @Override
+  public String isRow(List<Field> columns, List<JavaValue> cells) {
+    if (!readsFiles || columns.size() < 2 || !source.follows(PlanRule.LATER_HEADERS_ARE_BAD)) {
+      return "true";
+    }
+    return Rex.range(0, cells.size()).stream()
+        .map(i ->
+            "!CsvMender.isName(%s, %s)"
+                .formatted(cells.get(i), JavaSource.quote(columns.get(i).name())))
+        .collect(
+            Collectors.joining(
+                " || ", "(", texts.ignoresErrors() ? ")" : " || CsvMender.refuseHeader())"));
   }
 
   @Override

@@ -79,6 +79,13 @@ final class IcebergTables implements TableConnector {
     };
   }
 
+  /** The table's name in its catalog. */
+  static String nameOf(Table table, TableOptions options) {
+    return options.get("catalog-database", "default_database")
+        + "."
+        + options.get("catalog-table", table.name());
+  }
+
   private static String url(Table table, TableOptions options, Map<String, String> query) {
     options.oneOf("catalog-type", "rest", "jdbc");
     options.oneOf(
@@ -101,10 +108,7 @@ final class IcebergTables implements TableConnector {
     for (String prefix : List.of("jdbc.", "s3.", "client.", "rest.", "header.")) {
       options.under(prefix).forEach((key, value) -> query.put(prefix + key, value));
     }
-    String name =
-        options.get("catalog-database", "default_database")
-            + "."
-            + options.get("catalog-table", table.name());
+    String name = nameOf(table, options);
     if (name.contains("?")) {
       throw options.refusal("catalog-table", "must name a table that has no question mark");
     }

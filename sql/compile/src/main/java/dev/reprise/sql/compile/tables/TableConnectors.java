@@ -38,6 +38,7 @@ final class TableConnectors {
 
   static TableConnector of(Table table, TableOptions options) {
     TuningOptions.of(nameOf(options)).forEach(options::ignore);
+    var _ = options.flag(WrittenTables.SHARED);
     TableConnector connector = Objects.requireNonNull(ALL.get(nameOf(options)));
     if (!table.definition().partitionedBy().isEmpty() && !connector.takesPartitions()) {
       throw SqlRefused.unsupported(

@@ -54,6 +54,11 @@ interface TableFormat {
     return value;
   }
 
+  /** The condition that a wire record, which has these values, is a row of its table. */
+  default String isRow(List<Field> columns, List<JavaValue> values) {
+    return "true";
+  }
+
   /** The annotations of the wire record for these columns. */
   default String annotations(List<Field> columns) {
     return "";

@@ -195,7 +195,7 @@ public final class TableReader {
             .toList();
     String failure =
         JavaSource.quote(
-            "the files of %s do not sort by time, and plan version 1 would take a key's older change for its last; take the older and the repeated changes out of the files that it has yet to read, or submit the script as a new pipeline with a later plan version, which orders them by their times"
+            "the files of %s do not sort by time, and plan version 1 would take a key's older change for its last; take the older and the repeated changes out of the files that it has yet to read; or, if a file only repeats changes, upgrade with an --epoch in which all of it is read; or submit the script as a new pipeline with a later plan version, which orders them by their times"
                 .formatted(table.name()));
     translation.statement(
         "FileOrder.requireLatestLast(%s, %s, %s, r -> new FileOrder.Sent(%s, %s, null))"

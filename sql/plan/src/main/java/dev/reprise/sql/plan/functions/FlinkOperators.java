@@ -1,12 +1,16 @@
 package dev.reprise.sql.plan.functions;
 
+import org.apache.calcite.sql2rel.SqlRexContext;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.avatica.util.TimeUnit;
+import dev.reprise.api.internal.PlanRule;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
@@ -110,41 +114,55 @@ public final class FlinkOperators implements SqlOperatorTable {
    */
   private static final int MOST_RESTATED = 32;
 
-  /** Calcite's own, except that these calls are not restated in terms of others. */
-  public static final SqlRexConvertletTable CONVERTLETS =
-      call ->
-          call.getOperator().isAggregator()
-                  || call.getOperator().getName().startsWith("REGEXP")
-                  || (call.isA(Set.of(SqlKind.GREATEST, SqlKind.LEAST))
-                      && call.operandCount() > MOST_RESTATED)
-                  || call.isA(
-                      Set.of(
-                          SqlKind.TIMESTAMP_DIFF,
-                          SqlKind.IS_NOT_DISTINCT_FROM,
-                          SqlKind.IS_DISTINCT_FROM))
-              ? (context, it) ->
-                  context
-                      .getRexBuilder()
-                      .makeCall(
-                          it.getParserPosition(),
-                          context.getValidator().getValidatedNodeType(it),
-                          it.getOperator(),
-                          it.getOperandList().stream()
-                              .filter(operand ->
-                                  !(operand instanceof SqlIdentifier name && name.isStar()))
-                              .map(context::convertExpression)
-                              .toList())
-              : call.isA(Set.of(SqlKind.GREATEST, SqlKind.LEAST))
-                  ? (context, it) ->
-                      TotalOrder.within(
-                          Objects.requireNonNull(StandardConvertletTable.INSTANCE.get(it))
-                              .convertCall(context, it))
-                  : StandardConvertletTable.INSTANCE.get(call);
-
   private final FunctionCatalog functions;
 
   public FlinkOperators(FunctionCatalog functions) {
     this.functions = functions;
+  }
+
+  /** Calcite's own, except that some calls are not restated in terms of others. */
+  public static SqlRexConvertletTable convertlets(int planVersion) {
+    return call -> {
+      if (call.getOperator().isAggregator()
+          || call.getOperator().getName().startsWith("REGEXP")
+          || (call.isA(Set.of(SqlKind.GREATEST, SqlKind.LEAST))
+              && call.operandCount() > MOST_RESTATED)
+          || call.isA(
+              Set.of(
+                  SqlKind.TIMESTAMP_DIFF,
+                  SqlKind.IS_NOT_DISTINCT_FROM,
+                  SqlKind.IS_DISTINCT_FROM))) {
+        return FlinkOperators::asWritten;
+      } else if (call.isA(Set.of(SqlKind.GREATEST, SqlKind.LEAST))) {
+        return (context, it) -> TotalOrder.within(restated(context, it));
+      } else if (call.getKind() == SqlKind.TIMESTAMP_ADD
+          && PlanRule.MICROSECONDS_ARE_ADDED.isIn(planVersion)
+          && call.operand(0) instanceof SqlIntervalQualifier unit
+          && Set.of(TimeUnit.MICROSECOND, TimeUnit.NANOSECOND).contains(unit.getUnit())) {
+        return (context, it) ->
+            SqlTypes.isTimestamp(context.getValidator().getValidatedNodeType(it))
+                ? asWritten(context, it)
+                : restated(context, it);
+      }
+      return StandardConvertletTable.INSTANCE.get(call);
+    };
+  }
+
+  private static RexNode asWritten(SqlRexContext context, SqlCall call) {
+    return context
+        .getRexBuilder()
+        .makeCall(
+            call.getParserPosition(),
+            context.getValidator().getValidatedNodeType(call),
+            call.getOperator(),
+            call.getOperandList().stream()
+                .filter(it -> !(it instanceof SqlIdentifier name && name.isStar()))
+                .map(context::convertExpression)
+                .toList());
+  }
+
+  private static RexNode restated(SqlRexContext context, SqlCall call) {
+    return requireNonNull(StandardConvertletTable.INSTANCE.get(call)).convertCall(context, call);
   }
 
   public static boolean isProcessingTime(RexNode node) {

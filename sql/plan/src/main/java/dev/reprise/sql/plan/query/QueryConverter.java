@@ -46,7 +46,8 @@ final class QueryConverter extends SqlToRelConverter {
       Prepare.CatalogReader catalog,
       RelOptCluster cluster,
       WindowRewriter windows,
-      Function<SqlSelect, String> owners) {
+      Function<SqlSelect, String> owners,
+ int planVersion) {
     super(
         (_, _, _, _) -> {
           throw new IllegalStateException("views are planned when they are created");
@@ -54,7 +55,7 @@ final class QueryConverter extends SqlToRelConverter {
         validator,
         catalog,
         cluster,
-        FlinkOperators.CONVERTLETS,
+        FlinkOperators.convertlets(planVersion),
         config()
             .withInSubQueryThreshold(Integer.MAX_VALUE)
             .withExpand(false)

@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.query;
 
+import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.PlanRule;
@@ -64,7 +65,11 @@ public final class QueryPlanner {
         }
       };
 
-  public QueryPlanner(FunctionCatalog functions) {
+  private final IntSupplier version;
+
+  /** {@code version} gives the script's plan version, which is fixed by its first table or query. */
+  public QueryPlanner(FunctionCatalog functions, IntSupplier version) {
+    this.version = version;
     operators =
         SqlOperatorTables.chain(
             new FlinkOperators(functions), SqlOperatorTables.of(WindowRewriter.MARKERS));
@@ -167,9 +172,9 @@ public final class QueryPlanner {
           var hints = new HintReader();
           var windows = new WindowRewriter();
           SqlNode plain = requireNonNull(requireNonNull(query.accept(hints)).accept(windows));
-          var validator = new QueryValidator(operators, catalog);
+          var validator = new QueryValidator(operators, catalog, version.getAsInt());
           return new QueryConverter(
-                  validator, catalog, cluster, windows, it -> hints.nameOf(it, owner))
+                  validator, catalog, cluster, windows, it -> hints.nameOf(it, owner), version.getAsInt())
               .convertQuery(plain, true, true)
               .project(true);
         });

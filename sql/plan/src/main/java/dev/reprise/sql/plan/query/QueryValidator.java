@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.query;
 
+import dev.reprise.api.internal.PlanRule;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.reprise.sql.plan.functions.FlinkOperators;
@@ -21,7 +22,6 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
-import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.SqlTypeCoercionRule;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
  * Calcite's validator with Flink's settings, which convert no type that a query does not ask to.
  */
 final class QueryValidator extends SqlValidatorImpl {
-  QueryValidator(SqlOperatorTable operators, SqlValidatorCatalogReader catalog) {
+  private final int planVersion;
+
+  QueryValidator(SqlOperatorTable operators, SqlValidatorCatalogReader catalog, int planVersion) {
     super(
         operators,
         catalog,
@@ -49,6 +51,7 @@ final class QueryValidator extends SqlValidatorImpl {
             .withTypeCoercionEnabled(false)
             .withTypeCoercionRules(casts())
             .withConformance(QueryParser.DIALECT));
+    this.planVersion = planVersion;
   }
 
   /** A bare NULL keeps a type of its own, until a UNION or an INSERT gives it another. */
@@ -112,7 +115,22 @@ final class QueryValidator extends SqlValidatorImpl {
   public RelDataType deriveType(SqlValidatorScope scope, SqlNode node) {
     narrowList(scope, node);
     spellNested(scope, node);
+    widen(scope, node);
     return super.deriveType(scope, node);
+  }
+
+  private void widen(SqlValidatorScope scope, SqlNode node) {
+    if (node instanceof SqlCall call && getValidatedNodeTypeIfKnown(node) == null) {
+      var operands = new WideOperands(it -> deriveType(scope, it));
+      if (PlanRule.TEXT_KEEPS_ITS_FRACTION.isIn(planVersion)) {
+        operands.ofComparison(call);
+      }
+      if (PlanRule.LAG_KEEPS_ITS_DEFAULT.isIn(planVersion)
+          && call.getKind() == SqlKind.OVER
+          && call.operand(0) instanceof SqlCall function) {
+        operands.ofLag(function);
+      }
+    }
   }
 
   /** Calcite can't type a cast of an array, a map or a row to text. */
@@ -138,12 +156,7 @@ final class QueryValidator extends SqlValidatorImpl {
         && deriveType(scope, call.operand(0)).getSqlTypeName() == SqlTypeName.REAL) {
       for (int i = 0; i < list.size(); i++) {
         if (list.get(i) instanceof SqlNumericLiteral number) {
-          list.set(
-              i,
-              SqlStdOperatorTable.CAST.createCall(
-                  number.getParserPosition(),
-                  number,
-                  SqlTypeUtil.convertTypeToSpec(SqlTypes.of(SqlTypeName.REAL))));
+          list.set(i, WideOperands.cast(number, SqlTypes.of(SqlTypeName.REAL)));
         }
       }
     }

@@ -57,7 +57,6 @@ public final class FilteredArguments {
   private static boolean mayFail(RexNode value) {
     return value instanceof RexCall call
         && !call.getOperator().equals(IF_COUNTED)
-        && Rex.column(call) < 0
-        && !call.getType().isStruct();
+        && Rex.column(call) < 0;
   }
 }

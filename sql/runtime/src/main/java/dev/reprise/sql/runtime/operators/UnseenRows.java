@@ -32,7 +32,7 @@ public final class UnseenRows {
   public static <R> void project(
       int weight, Emitter<R> out, Supplier<@Nullable R> whole, @Nullable Supplier<R> byKey) {
     R result;
-    boolean inDoubt = weight == Weighted.UNSEEN_DELETED;
+    boolean inDoubt = weight == Weighted.UNSEEN_DELETED || weight == Weighted.IN_DOUBT;
     try {
       result = whole.get();
     } catch (RuntimeException _) {

@@ -16,20 +16,38 @@ import org.jspecify.annotations.Nullable;
  *
  * @param exact whether each change has its whole old row, so that a key which fails needs no value
  * @param ttl a row of a key that has no value may replace one that has expired
- * @param deletesInDoubt whether to delete a key for a row that fails, if nothing says whether its
- *     old row passed. That is wrong if another INSERT may have written the key
  */
-public record UpsertFilter<R extends Weighted<R>>(
-    Predicate<R> test, boolean exact, StateTtl ttl, boolean deletesInDoubt) {
+public record UpsertFilter<R extends Weighted<R>>(Predicate<R> test, boolean exact, StateTtl ttl) {
+  /** Some results are {@link Weighted#IN_DOUBT}, and each output settles those for itself. */
   public <K> Flow<R> of(KeyedFlow<K, R> upserts, String name, Class<R> type) {
     return new ExpiringKeys<K, R, R, R, R, R>(
             Incoming.plain(upserts), Outgoing.plain(type), ttl, this::take)
         .process(name, type);
   }
 
+  /** For a table that nothing else writes. */
+  public static <R extends Weighted<R>> Flow<R> deletingInDoubt(Flow<R> rows, Class<R> type) {
+    return rows.map(type, it -> it.weight() == Weighted.IN_DOUBT ? it.withWeight(-1) : it);
+  }
+
+  /** For a table in which the key may be another writer's. */
+  public static <R extends Weighted<R>> Flow<R> sparingInDoubt(Flow<R> rows) {
+    return rows.filter(it -> it.weight() != Weighted.IN_DOUBT);
+  }
+
+  /** For a table of which nobody has said either. */
+  public static <R extends Weighted<R>> Flow<R> stoppingInDoubt(Flow<R> rows, String question) {
+    return rows.filter(it -> {
+      if (it.weight() == Weighted.IN_DOUBT) {
+        throw new IllegalArgumentException(question);
+      }
+      return true;
+    });
+  }
+
   private void take(R change, KeyState<R> state, Emitter<R> out) {
     R held = state.get();
-    if (UnseenRows.is(change.weight())) {
+    if (UnseenRows.is(change.weight()) && change.weight() != Weighted.IN_DOUBT) {
       if (held == null && test.test(change)) {
         state.set(change);
       } else if (held == null && !exact) {
@@ -39,9 +57,7 @@ public record UpsertFilter<R extends Weighted<R>>(
       R row = state.set(change.withWeight(1));
       Weights.emit(out, row.equals(held) ? null : row);
     } else {
-      if (mayBeShown(change, held)) {
-        out.emit((held == null ? change : held).withWeight(-1));
-      }
+      Weights.emit(out, held == null ? deletionOfUnknown(change) : deletionOf(held));
       if (ttl.expires() || (change.weight() > 0 && !exact)) {
         state.set(change.withWeight(-1));
       } else {
@@ -50,12 +66,14 @@ public record UpsertFilter<R extends Weighted<R>>(
     }
   }
 
-  private boolean mayBeShown(R change, @Nullable R held) {
-    if (held != null) {
-      return held.weight() != -1;
-    } else if (change.weight() < 0) {
-      return !exact || test.test(change);
+  private @Nullable R deletionOf(R held) {
+    return held.weight() == -1 ? null : held.withWeight(-1);
+  }
+
+  private @Nullable R deletionOfUnknown(R change) {
+    if (change.weight() == -1) {
+      return !exact || test.test(change) ? change : null;
     }
-    return deletesInDoubt && (ttl.expires() || change.weight() == Weighted.REPLACES_UNKNOWN);
+    return ttl.expires() || change.weight() != 1 ? change.withWeight(Weighted.IN_DOUBT) : null;
   }
 }

@@ -37,6 +37,19 @@ public record CsvMender(char separator, List<Parser> parsers, boolean ignoring)
     return text;
   }
 
+  /** Whether a cell has its column's name, perhaps after another file's byte order mark. */
+  public static boolean isName(@Nullable String cell, String column) {
+    return cell != null
+        && (cell.startsWith("\uFEFF") ? cell.substring(1) : cell).strip().equalsIgnoreCase(column);
+  }
+
+  /** It always throws, and returns a value only to fit in a condition. */
+  public static boolean refuseHeader() {
+    throw new IllegalArgumentException(
+        "this line repeats the table's header; give each table a file of its own, or pass over such"
+            + " lines with 'csv.ignore-parse-errors' = 'true'");
+  }
+
   @Override
   public byte @Nullable [] apply(byte[] bytes) {
     // With a character for each byte, those that are not UTF-8 reach the parser as they were.

@@ -157,11 +157,18 @@ public interface JsonMender {
         scalar(parser)
             .mend(
                 value instanceof JsonTree.Atom number && number.isFraction()
-                    ? BigDecimal.valueOf(Double.parseDouble(number.text()))
-                        .toBigInteger()
-                        .toString()
+                    ? wholePart(number.text())
                     : OtherForms.whole(textOf(value)),
                 how);
+  }
+
+  /** An exponent may be far too large to write out, so a double says first what size it is. */
+  private static String wholePart(String number) {
+    double size = Math.abs(Double.parseDouble(number));
+    if (Double.isInfinite(size)) {
+      throw new NumberFormatException(number + " is too large");
+    }
+    return size < 1 ? "0" : new BigDecimal(number).toBigInteger().toString();
   }
 
   static JsonMender truth() {
