@@ -1,19 +1,19 @@
 package dev.reprise.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.reprise.incident.search.SearchTerms;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.incident.fetch.TypedKey;
+import dev.reprise.incident.search.SearchTerms;
 import dev.reprise.sql.compile.SqlCompiler;
 import dev.reprise.sql.runtime.values.LongValues;
 import dev.reprise.store.manifest.Plan;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
 import org.junit.jupiter.api.Test;

@@ -1,14 +1,14 @@
 package dev.reprise.incident.fetch;
 
-import dev.reprise.data.codec.Kind;
-import dev.reprise.data.codec.Shape;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.replay.describe.Trees;
 import java.math.BigDecimal;
@@ -67,8 +67,7 @@ final class ScriptKeys {
   }
 
   private static boolean isText(Shape column) {
-    return (column.kind() == Kind.NULLABLE ? column.element() : column).kind()
-        == Kind.STRING;
+    return (column.kind() == Kind.NULLABLE ? column.element() : column).kind() == Kind.STRING;
   }
 
   /** The key itself comes first. */

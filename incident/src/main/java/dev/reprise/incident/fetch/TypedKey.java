@@ -27,7 +27,9 @@ public record TypedKey(String text) {
       for (String reading :
           text.startsWith("\"")
               ? List.of(text, TextNode.valueOf(text).toString())
-              : ScriptKeys.isOfAScript(schema) ? ScriptKeys.readingsOf(text, schema) : List.of(text)) {
+              : ScriptKeys.isOfAScript(schema)
+                  ? ScriptKeys.readingsOf(text, schema)
+                  : List.of(text)) {
         try {
           byte[] key = SchemaJson.encode(schema, reading);
           if (keys.isEmpty() || !Arrays.equals(key, keys.getFirst())) {
@@ -93,9 +95,18 @@ public record TypedKey(String text) {
               .collect(joining("; "));
       throw new IllegalArgumentException(
           "%s can't be a key of %s. Give a string as it is, and anything else as JSON. In its keys, %s%s"
-              .formatted(text, operator == null ? "any operator" : operator, keys, 
-                  plan.operators().stream().anyMatch(it -> it.keySchema() != null && ScriptKeys.isOfAScript(new Schema.Parser().parse(it.keySchema())))
-                      ? ". A script keeps only a digest of a ROW, an ARRAY or a MAP in a key, so give that as `reprise state scan` shows it, or look for the value with `reprise find --field`"
+              .formatted(
+                  text,
+                  operator == null ? "any operator" : operator,
+                  keys,
+                  plan.operators().stream()
+                          .anyMatch(it ->
+                              it.keySchema() != null
+                                  && ScriptKeys.isOfAScript(
+                                      new Schema.Parser().parse(it.keySchema())))
+                      ? ". A script keeps only a digest of a ROW, an ARRAY or a MAP in a key, so"
+                            + " give that as `reprise state scan` shows it, or look for the value"
+                            + " with `reprise find --field`"
                       : ""));
     }
   }

@@ -74,7 +74,8 @@ class ForeignFilesTest {
   @Test
   void sparksLegacyInstantsAreRefusedWhereItsCalendarDiffers() throws Exception {
     write(
-        "SELECT '1900-01-01 00:00:00+00'::TIMESTAMPTZ AS a, '1899-12-31 00:00:00+00'::TIMESTAMPTZ AS b",
+        "SELECT '1900-01-01 00:00:00+00'::TIMESTAMPTZ AS a, '1899-12-31 00:00:00+00'::TIMESTAMPTZ"
+            + " AS b",
         ", KV_METADATA {'org.apache.spark.version': '2.4.8'}");
     assertThat(read("a"::equals, 0)).containsExactly("[1900-01-01T00:00:00Z]");
     assertThatThrownBy(() -> read("b"::equals, 0)).hasStackTraceContaining("legacy calendar");

@@ -86,7 +86,9 @@ record TriggerText(List<String> statements, List<String> foreign) {
         || statements.stream()
             .anyMatch(it ->
                 has(it, indirect)
-                    || has(it.replaceAll(PLAIN_RETURN, "").replaceAll("'[^']*'", ""), "(^|\\b(begin|then|else|loop))\\s*return\\b"));
+                    || has(
+                        it.replaceAll(PLAIN_RETURN, "").replaceAll("'[^']*'", ""),
+                        "(^|\\b(begin|then|else|loop))\\s*return\\b"));
   }
 
   /** Whether they read the column and then set it, beyond changing its case or outer spaces. */
@@ -97,7 +99,11 @@ record TriggerText(List<String> statements, List<String> foreign) {
         "json(b)?\\s*\\(\\s*new\\s*\\)\\s*->>?\\s*'(?!%s')".formatted(name(column));
     boolean read = false;
     for (String statement : statements) {
-      String rest = statement.replaceAll(target(column), "").replaceAll(PLAIN_RETURN, "").replaceAll(takesAnother, "");
+      String rest =
+          statement
+              .replaceAll(target(column), "")
+              .replaceAll(PLAIN_RETURN, "")
+              .replaceAll(takesAnother, "");
       read |= has(rest, field(column)) || has(rest, ROW);
       if (read && sets(statement, column) && !has(statement, tidies)) {
         return true;

@@ -1,9 +1,9 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.api.internal.PlanRule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.junit.TestPipeline;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -121,7 +121,8 @@ class CsvLinesTest {
   private static SqlScript script(String columns, boolean ignoring, int planVersion) {
     return SqlScript.of(
         "CREATE TABLE t (%s) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = '%s'); SELECT * FROM t"
-            .formatted(columns, ignoring), planVersion);
+            .formatted(columns, ignoring),
+        planVersion);
   }
 
   private static List<String> rows(SqlScript script, String file) {

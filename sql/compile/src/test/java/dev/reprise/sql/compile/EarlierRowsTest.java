@@ -110,8 +110,7 @@ class EarlierRowsTest {
   @MethodSource("scripts")
   void theOutputEndsAsTheTableDoes(Input input, Query query, boolean writesChanges)
       throws IOException {
-    SqlScript script =
-        script(input, writesChanges, "INSERT INTO o " + shared(false) + query.text);
+    SqlScript script = script(input, writesChanges, "INSERT INTO o " + shared(false) + query.text);
     for (int seed = 0; seed < Integer.getInteger("seeds", 2); seed++) {
       var random = new Random(seed);
       Map<Integer, Integer> table = new TreeMap<>();
@@ -187,8 +186,8 @@ class EarlierRowsTest {
   @ValueSource(
       strings = {
         "CREATE TABLE p LIKE o; INSERT INTO p SELECT * FROM u",
-        "CREATE TABLE p WITH ('topic' = 'p', 'sink.shared' = 'false') LIKE o; INSERT INTO p SELECT * FROM t WHERE n = 1;"
-            + " INSERT INTO o SELECT * FROM u"
+        "CREATE TABLE p WITH ('topic' = 'p', 'sink.shared' = 'false') LIKE o; INSERT INTO p SELECT"
+            + " * FROM t WHERE n = 1; INSERT INTO o SELECT * FROM u"
       })
   void aFilterInDoubtSparesAnotherInsertsRow(String others) {
     SqlScript script =
@@ -230,7 +229,8 @@ class EarlierRowsTest {
   @Test
   void anEarlierPlanVersionLeavesARowInDoubtAsItAlwaysHas() {
     String insert = "INSERT INTO o SELECT * FROM t WHERE n = 1";
-    try (var test = TestPipeline.of(SqlScript.of(LIFETIME + tables(UPSERTS, UPSERTS) + insert, 2))) {
+    try (var test =
+        TestPipeline.of(SqlScript.of(LIFETIME + tables(UPSERTS, UPSERTS) + insert, 2))) {
       assertThat(test.send("t", message(7, row(7, 2))).messages("o")).isEmpty();
     }
   }
@@ -259,8 +259,12 @@ class EarlierRowsTest {
           .extracting(it -> it.value() == null)
           .containsExactly(true, false);
     }
-    assertThatThrownBy(
-            () -> script(Input.EXACT, false, "CREATE TABLE p WITH ('value.fields-include' = 'EXCEPT_KEY')" + inserts).get())
+    assertThatThrownBy(() ->
+            script(
+                    Input.EXACT,
+                    false,
+                    "CREATE TABLE p WITH ('value.fields-include' = 'EXCEPT_KEY')" + inserts)
+                .get())
         .hasMessageContaining("declare the table once");
   }
 

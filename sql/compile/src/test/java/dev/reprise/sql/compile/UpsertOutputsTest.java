@@ -46,7 +46,7 @@ class UpsertOutputsTest {
         "SET '%s' = '%s';".formatted(option, value)
             + TABLES.formatted(debezium ? FOLDER : UPSERTS, UPSERTS)
             + "INSERT INTO o /*+ OPTIONS('sink.shared' = 'false') */"
- + " SELECT id, 12 / n, 'x' FROM t WHERE n <> 0";
+            + " SELECT id, 12 / n, 'x' FROM t WHERE n <> 0";
     var random = new Random(1);
     List<@Nullable String> expected = new ArrayList<>();
     try (var test = TestPipeline.of(SqlScript.of(script))) {

@@ -1,7 +1,5 @@
 package dev.reprise.plugins.lake.iceberg;
 
-import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
-import org.apache.parquet.schema.Type;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
@@ -24,6 +22,8 @@ import org.apache.iceberg.io.CloseableIterator;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.util.PartitionUtil;
+import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
+import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,11 +86,10 @@ final class SplitsReader implements Source.Reader, Closeable {
         Parquet.read(table.io().newInputFile(split.file()))
             .project(needed)
             .split(split.start(), split.length())
-            .createReaderFunc(
-                stored -> {
-                  stored.getFields().forEach(it -> refuseOldLists(it, needed, split));
-                  return GenericParquetReaders.buildReader(needed, stored, constants);
-                });
+            .createReaderFunc(stored -> {
+              stored.getFields().forEach(it -> refuseOldLists(it, needed, split));
+              return GenericParquetReaders.buildReader(needed, stored, constants);
+            });
     String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (mapping != null) {
       file.withNameMapping(NameMappingParser.fromJson(mapping));

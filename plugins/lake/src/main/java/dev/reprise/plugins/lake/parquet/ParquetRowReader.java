@@ -45,7 +45,9 @@ final class ParquetRowReader extends RecordMaterializer<List<@Nullable Object>>
             all.getFields().stream().filter(it -> wanted.test(it.getName())).toList());
     file.setRequestedSchema(chosen);
     columns = new ColumnIOFactory(file.getFileMetaData().getCreatedBy()).getColumnIO(chosen, all);
-    assembler = new RowAssembler(chosen, WriterCalendar.of(file.getFileMetaData().getKeyValueMetaData()), _ -> {});
+    assembler =
+        new RowAssembler(
+            chosen, WriterCalendar.of(file.getFileMetaData().getKeyValueMetaData()), _ -> {});
     schema = new RowSchema(assembler.fields(), List.of());
     long toSkip = firstRow;
     for (BlockMetaData each : file.getRowGroups()) {

@@ -78,7 +78,9 @@ final class RowAssembler extends GroupConverter {
             && !item.getName().equals("array")
             && !item.getName().equals(group.getName() + "_tuple");
     var outer =
-        new RowAssembler(group, calendar,
+        new RowAssembler(
+            group,
+            calendar,
             values -> {
               List<@Nullable Object> items = list(values.getFirst());
               if (wrapped) {
@@ -93,7 +95,9 @@ final class RowAssembler extends GroupConverter {
 
   private Reading mapReading(GroupType group, Consumer<Object> into) {
     var outer =
-        new RowAssembler(group, calendar,
+        new RowAssembler(
+            group,
+            calendar,
             values -> {
               Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
               list(values.getFirst())

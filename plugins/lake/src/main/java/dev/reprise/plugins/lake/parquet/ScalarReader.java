@@ -1,7 +1,7 @@
 package dev.reprise.plugins.lake.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
+
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import java.math.BigDecimal;
@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -47,7 +48,8 @@ final class ScalarReader extends PrimitiveConverter {
     this.into = into;
   }
 
-  static RowAssembler.Reading of(PrimitiveType type, WriterCalendar calendar, Consumer<Object> into) {
+  static RowAssembler.Reading of(
+      PrimitiveType type, WriterCalendar calendar, Consumer<Object> into) {
     Meaning meaning = meaning(type, calendar);
     return new RowAssembler.Reading(
         new ScalarReader(type, meaning.ofStored, into), RowSchema.Type.of(meaning.name));
@@ -57,8 +59,7 @@ final class ScalarReader extends PrimitiveConverter {
     return switch (type.getLogicalTypeAnnotation()) {
       case StringLogicalTypeAnnotation _, EnumLogicalTypeAnnotation _ ->
           new Meaning(TypeName.STRING, it -> text((Binary) it, type));
-      case JsonLogicalTypeAnnotation _ ->
-          new Meaning(TypeName.JSON, it -> text((Binary) it, type));
+      case JsonLogicalTypeAnnotation _ -> new Meaning(TypeName.JSON, it -> text((Binary) it, type));
       case DecimalLogicalTypeAnnotation digits ->
           new Meaning(
               TypeName.DECIMAL,
@@ -66,8 +67,7 @@ final class ScalarReader extends PrimitiveConverter {
                   it instanceof Binary bytes
                       ? new BigDecimal(new BigInteger(bytes.getBytes()), digits.getScale())
                       : BigDecimal.valueOf(((Number) it).longValue(), digits.getScale()));
-      case DateLogicalTypeAnnotation _ ->
-          new Meaning(TypeName.DATE, it -> calendar.date((int) it));
+      case DateLogicalTypeAnnotation _ -> new Meaning(TypeName.DATE, it -> calendar.date((int) it));
       case TimeLogicalTypeAnnotation time ->
           new Meaning(
               TypeName.TIME,
@@ -75,7 +75,9 @@ final class ScalarReader extends PrimitiveConverter {
                   LocalTime.ofNanoOfDay(
                       ((Number) it).longValue() * ScalarWriters.nanosIn(time.getUnit())));
       case TimestampLogicalTypeAnnotation time when time.isAdjustedToUTC() ->
-          new Meaning(TypeName.INSTANT, it -> calendar.checked(instant((long) it, time), false, type.getName()));
+          new Meaning(
+              TypeName.INSTANT,
+              it -> calendar.checked(instant((long) it, time), false, type.getName()));
       case TimestampLogicalTypeAnnotation time ->
           new Meaning(
               TypeName.TIMESTAMP,
@@ -97,7 +99,12 @@ final class ScalarReader extends PrimitiveConverter {
             case INT64 -> new Meaning(TypeName.LONG, it -> it);
             case FLOAT -> new Meaning(TypeName.FLOAT, it -> it);
             case DOUBLE -> new Meaning(TypeName.DOUBLE, it -> it);
-            case INT96 -> new Meaning(TypeName.INSTANT, it -> calendar.checked(julian(((Binary) it).toByteBuffer()), true, type.getName()));
+            case INT96 ->
+                new Meaning(
+                    TypeName.INSTANT,
+                    it ->
+                        calendar.checked(
+                            julian(((Binary) it).toByteBuffer()), true, type.getName()));
             case BINARY, FIXED_LEN_BYTE_ARRAY ->
                 new Meaning(TypeName.BYTES, it -> ((Binary) it).getBytes());
           };

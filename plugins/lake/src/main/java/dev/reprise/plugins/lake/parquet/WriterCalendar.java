@@ -11,7 +11,8 @@ import java.util.TimeZone;
 
 /**
  * The calendar in which a file's writer counted days. Spark 2's is the Julian one before October
- * 1582, and has other offsets of zones before 1900. Later releases say in the footer if they use it.
+ * 1582, and has other offsets of zones before 1900. Later releases say in the footer if they use
+ * it.
  *
  * @param julian whether dates and 64-bit instants are in that calendar
  * @param julianInt96 whether INT96 instants are

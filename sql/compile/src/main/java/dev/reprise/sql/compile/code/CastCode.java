@@ -57,7 +57,8 @@ public final class CastCode {
 
   /** Casts a value that is to be sought among those of a type. It is NULL if none can equal it. */
   public JavaValue sought(JavaValue value, RelDataType among) {
-    return (SqlTypeUtil.isNumeric(value.type()) || !SqlTypeUtil.inSameFamily(value.type(), among)) && !fitsAsItIs(value.type(), among)
+    return (SqlTypeUtil.isNumeric(value.type()) || !SqlTypeUtil.inSameFamily(value.type(), among))
+            && !fitsAsItIs(value.type(), among)
         ? source.orNull(value, it -> cast(it, among))
         : cast(value, among);
   }

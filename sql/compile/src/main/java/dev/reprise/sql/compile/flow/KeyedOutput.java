@@ -11,8 +11,7 @@ package dev.reprise.sql.compile.flow;
  *     must then delete by an update's old row, which is read before the new one that the other may
  *     write
  */
-public record KeyedOutput(
-    boolean hasTheirKey, boolean takesUpserts, boolean sharesItsRows) {
+public record KeyedOutput(boolean hasTheirKey, boolean takesUpserts, boolean sharesItsRows) {
   /**
    * Whether a deletion in this flow needs only its key. One that is yet to become an upsert is
    * stored, in a type that earlier plan versions have fixed.

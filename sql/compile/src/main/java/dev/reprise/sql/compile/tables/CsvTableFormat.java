@@ -1,7 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import dev.reprise.sql.plan.steps.Rex;
-import java.util.stream.Collectors;
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -9,10 +7,12 @@ import dev.reprise.sql.compile.code.RowClass;
 import dev.reprise.sql.compile.flow.Translation;
 import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;

@@ -240,7 +240,11 @@ final class FormattedSource implements RecordSource {
   public List<Change> changes(PlanStep.Scan scan, boolean upserts) {
     if (envelope == null) {
       return table.changes() == Table.Changes.INSERTS
-          ? List.of(new Change(rows.format.isRow(layout.value(), rows.row.values(value())), values(scan, value()), false))
+          ? List.of(
+              new Change(
+                  rows.format.isRow(layout.value(), rows.row.values(value())),
+                  values(scan, value()),
+                  false))
           : List.of(
               new Change(value() + " == null", values(scan, null), true),
               new Change(value() + " != null", values(scan, value()), false));

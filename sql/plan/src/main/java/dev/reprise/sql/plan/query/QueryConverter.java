@@ -47,7 +47,7 @@ final class QueryConverter extends SqlToRelConverter {
       RelOptCluster cluster,
       WindowRewriter windows,
       Function<SqlSelect, String> owners,
- int planVersion) {
+      int planVersion) {
     super(
         (_, _, _, _) -> {
           throw new IllegalStateException("views are planned when they are created");

@@ -1,6 +1,5 @@
 package dev.reprise.sql.plan.query;
 
-import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.PlanRule;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.config.CalciteConnectionConfig;
@@ -67,7 +67,9 @@ public final class QueryPlanner {
 
   private final IntSupplier version;
 
-  /** {@code version} gives the script's plan version, which is fixed by its first table or query. */
+  /**
+   * {@code version} gives the script's plan version, which is fixed by its first table or query.
+   */
   public QueryPlanner(FunctionCatalog functions, IntSupplier version) {
     this.version = version;
     operators =
@@ -174,7 +176,12 @@ public final class QueryPlanner {
           SqlNode plain = requireNonNull(requireNonNull(query.accept(hints)).accept(windows));
           var validator = new QueryValidator(operators, catalog, version.getAsInt());
           return new QueryConverter(
-                  validator, catalog, cluster, windows, it -> hints.nameOf(it, owner), version.getAsInt())
+                  validator,
+                  catalog,
+                  cluster,
+                  windows,
+                  it -> hints.nameOf(it, owner),
+                  version.getAsInt())
               .convertQuery(plain, true, true)
               .project(true);
         });

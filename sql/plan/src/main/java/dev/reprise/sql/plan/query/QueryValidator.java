@@ -1,8 +1,8 @@
 package dev.reprise.sql.plan.query;
 
-import dev.reprise.api.internal.PlanRule;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.syntax.QueryParser;
 import dev.reprise.sql.plan.types.SqlTypes;

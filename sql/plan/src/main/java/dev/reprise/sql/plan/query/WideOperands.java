@@ -1,11 +1,10 @@
 package dev.reprise.sql.plan.query;
 
 import dev.reprise.sql.plan.steps.Rex;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlCall;
@@ -16,6 +15,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Casts the operands that Calcite would cut to another's type to one that holds them. */
 record WideOperands(Function<SqlNode, RelDataType> types) {
@@ -93,11 +93,14 @@ record WideOperands(Function<SqlNode, RelDataType> types) {
     RelDataType other = types.apply(call.operand(2));
     RelDataType wide = null;
     if (SqlTypeUtil.isString(column) && SqlTypeUtil.inSameFamily(column, other)) {
-      boolean padded = SqlTypeName.CHAR == column.getSqlTypeName() || SqlTypeName.BINARY == column.getSqlTypeName();
+      boolean padded =
+          SqlTypeName.CHAR == column.getSqlTypeName()
+              || SqlTypeName.BINARY == column.getSqlTypeName();
       boolean longer = SqlTypes.isUnlimited(other) || other.getPrecision() > column.getPrecision();
       if (!SqlTypes.isUnlimited(column)
           && (longer || (padded && !SqlTypeUtil.equalSansNullability(column, other)))) {
-        wide = SqlTypes.of(SqlTypeUtil.isBinary(column) ? SqlTypeName.VARBINARY : SqlTypeName.VARCHAR);
+        wide =
+            SqlTypes.of(SqlTypeUtil.isBinary(column) ? SqlTypeName.VARBINARY : SqlTypeName.VARCHAR);
       }
     } else if (SqlTypeUtil.isExactNumeric(column)
         ? SqlTypeUtil.isApproximateNumeric(other)
