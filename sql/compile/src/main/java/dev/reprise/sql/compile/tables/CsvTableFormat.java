@@ -66,8 +66,7 @@ final class CsvTableFormat implements TableFormat {
             "!CsvMender.isName(%s, %s)"
                 .formatted(cells.get(i), JavaSource.quote(columns.get(i).name())))
         .collect(
-            Collectors.joining(
-                " || ", "(", texts.ignoresErrors() ? ")" : " || CsvMender.refuseHeader())"));
+            Collectors.joining(" || ", texts.ignoresErrors() ? "(" : "CsvMender.requireRow(", ")"));
   }
 
   @Override

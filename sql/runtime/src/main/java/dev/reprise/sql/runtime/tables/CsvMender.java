@@ -43,11 +43,14 @@ public record CsvMender(char separator, List<Parser> parsers, boolean ignoring)
         && (cell.startsWith("\uFEFF") ? cell.substring(1) : cell).strip().equalsIgnoreCase(column);
   }
 
-  /** It always throws, and returns a value only to fit in a condition. */
-  public static boolean refuseHeader() {
-    throw new IllegalArgumentException(
-        "this line repeats the table's header; give each table a file of its own, or pass over such"
-            + " lines with 'csv.ignore-parse-errors' = 'true'");
+  /** Returns true, or else refuses the line. */
+  public static boolean requireRow(boolean differsFromHeader) {
+    if (!differsFromHeader) {
+      throw new IllegalArgumentException(
+          "this line repeats the table's header; give each table a file of its own, or pass over"
+              + " such lines with 'csv.ignore-parse-errors' = 'true'");
+    }
+    return true;
   }
 
   @Override
