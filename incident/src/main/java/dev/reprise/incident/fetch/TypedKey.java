@@ -105,8 +105,8 @@ public record TypedKey(String text) {
                                   && ScriptKeys.isOfAScript(
                                       new Schema.Parser().parse(it.keySchema())))
                       ? ". A script keeps only a digest of a ROW, an ARRAY or a MAP in a key, so"
-                            + " give that as `reprise state scan` shows it, or look for the value"
-                            + " with `reprise find --field`"
+                          + " give that as `reprise state scan` shows it, or look for the value"
+                          + " with `reprise find --field`"
                       : ""));
     }
   }
