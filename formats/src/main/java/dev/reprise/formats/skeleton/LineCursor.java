@@ -385,10 +385,4 @@ final class LineCursor {
     return ((wide | word) & HIGH_BITS) == 0
         && (~(fitting & (alphabet.fitting(word) | ~mask)) & Alphabet.LEFT_OUT) == 0;
   }
-
-  /** As {@link #packText}, for a string that may be one of the words. */
-  int packWord(int at, byte[] line, int from, int to, Alphabet alphabet, Vocabulary words) {
-    int word = words.find(line, from, to - from);
-    return word < 0 ? packText(at, line, from, to, alphabet) : PackingSteps.word(this, at, word);
-  }
 }

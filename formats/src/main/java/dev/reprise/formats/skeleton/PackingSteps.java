@@ -81,6 +81,20 @@ final class PackingSteps {
     return word(cursor, at, firstWord + (int) cursor.number);
   }
 
+  /** As {@link LineCursor#packText}, for a string that may be one of the words. */
+  static int wordOrText(
+      LineCursor cursor,
+      int at,
+      byte[] line,
+      int from,
+      int to,
+      Alphabet alphabet,
+      Vocabulary words,
+      int longest) {
+    int word = words.find(line, from, to - from, longest);
+    return word < 0 ? cursor.packText(at, line, from, to, alphabet) : word(cursor, at, word);
+  }
+
   static int word(LineCursor cursor, int at, int word) {
     putByte(cursor.used, numberOfWord(word), 1);
     return Varints.put(2L * word, cursor.rows, at);

@@ -235,11 +235,12 @@ final class SeriesCode {
         from.push(rows().aload(LINE));
         spot.push(code);
         push(alphabet, Alphabet.class);
-        boolean recurs = hole instanceof Hole.Text text && text.recurs();
-        if (recurs) {
-          push(form.all.words, Vocabulary.class);
+        if (hole instanceof Hole.Text text && text.longestWord() >= 0) {
+          push(form.all.words, Vocabulary.class).loadConstant(text.longestWord());
+          packed(PackingSteps.class, "wordOrText");
+        } else {
+          packed(LineCursor.class, "packText");
         }
-        packed(LineCursor.class, recurs ? "packWord" : "packText");
       }
     }
   }

@@ -40,6 +40,15 @@ final class ValueLearner {
   /** How often a word must come in all the fields that are looked up, taken together. */
   private static final int LEAST_POOLED = 2;
 
+  /** The share of a field's values that must recur for a search among the words to be quick. */
+  private static final double NEARLY_ALL = 0.9;
+
+  /**
+   * A search that often fails takes longer than logging so many bytes, mostly since the CPU can't
+   * guess its outcome.
+   */
+  private static final int SEARCH_BYTES = 16;
+
   private static final int MAX_WORDS = 2000;
   private static final int MAX_WORD_BYTES = 1000;
 
@@ -56,7 +65,7 @@ final class ValueLearner {
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .limit(MAX_WORDS)
         .forEach(word -> all.add(word.getKey()));
-    return new Vocabulary(all);
+    return Vocabulary.of(all);
   }
 
   /** {@code held} is what the values are read as, if anything. */
@@ -131,17 +140,23 @@ final class ValueLearner {
     double recurring =
         counts.values().stream().filter(n -> n >= LEAST_RECURRENCES).mapToInt(n -> n).sum()
             / (double) texts.size();
-    Guess shaped = enough ? shaped(texts, distinct, recurring > 0.9) : null;
+    Guess shaped = enough ? shaped(texts, distinct, recurring > NEARLY_ALL) : null;
     if (shaped != null) {
       return shaped;
     }
-    if (recurring > 0.25) {
+    String start = enough ? commonStart(distinct) : "\"";
+    long spared =
+        texts.stream()
+            .filter(it -> counts.get(it) >= LEAST_RECURRENCES)
+            .mapToLong(it -> it.length() - start.length())
+            .sum();
+    if (recurring > NEARLY_ALL || (recurring > 0.25 && spared > (long) SEARCH_BYTES * texts.size())) {
       counts.forEach(
           (text, n) -> recurrences.merge(text.substring(1, text.length() - 1), n, Integer::sum));
-      return Guess.quoted(new Hole.Text(true, alphabet(distinct, 1)));
+      int longest = distinct.stream().mapToInt(it -> it.length() - 2).max().orElse(0);
+      return Guess.quoted(new Hole.Text(Math.ceilDiv(longest, 8) * 8, alphabet(distinct, 1)));
     }
-    String start = enough ? commonStart(distinct) : "\"";
-    return new Guess(start, new Hole.Text(false, alphabet(distinct, start.length())), "\"");
+    return new Guess(start, new Hole.Text(-1, alphabet(distinct, start.length())), "\"");
   }
 
   /** One that has most of the strings, from an index on. */

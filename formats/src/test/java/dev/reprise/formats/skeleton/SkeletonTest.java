@@ -422,6 +422,19 @@ class SkeletonTest {
   }
 
   @Test
+  void aFieldThatOnlySometimesRecursIsLookedUpIfItsValuesAreLong() {
+    record Visit(String name) {}
+    for (String often : List.of("Ann Smith", "Ann Smith ".repeat(6))) {
+      var rig = new Rig<>(Format.json(), Visit.class, true);
+      IntFunction<String> line = i -> "{\"name\":\"" + (i % 2 == 0 ? often : "Bo" + i) + "\"}";
+      rig.pack(2000, line);
+      rig.restart();
+      assertThat(rig.pack(100, line)).isLessThan(11);
+      assertThat(new String(rig.head.array(), UTF_8).contains(often)).isEqualTo(often.length() > 9);
+    }
+  }
+
+  @Test
   void aMessagesKeyIsNotLoggedTwice() {
     var rig = new Rig<>(Format.json(), Flat.class, true);
     IntFunction<String> message =
