@@ -562,6 +562,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     if (captured.contains(operator.name())) {
       log = recording.open(operator.name(), self.index());
       log.append(new LogEntry.Header(header));
+      log.takeTimersFrom(task.outbox().trace());
     }
     if (task instanceof SourceTask source) {
       source.packer().turn(log != null);

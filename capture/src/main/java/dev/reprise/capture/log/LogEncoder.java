@@ -7,6 +7,7 @@ import dev.reprise.data.record.MessageLines;
 import dev.reprise.formats.skeleton.LinePacker;
 import dev.reprise.formats.skeleton.LineUnpacker;
 import dev.reprise.store.Json;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,10 +85,11 @@ public final class LogEncoder {
   private final ByteWriter scratch = new ByteWriter();
   private final Sink sink;
   private @Nullable LinePacker packer;
+  private Function<Bytes, Bytes> hashKeys = TimerHashes::ofKeys;
 
   // What entries may depend on, until the next restart.
   private long watermark;
-  private Bytes fired = Bytes.EMPTY;
+  private Bytes firedKeys = Bytes.EMPTY;
   private TraceCodec traces = new TraceCodec();
   private TimerColumns timerColumns = new TimerColumns();
 
@@ -101,6 +103,11 @@ public final class LogEncoder {
     ofTask.restart();
   }
 
+  /** Spares it hashing again the keys of the timers that its task has fired. */
+  public void takeTimersFrom(TraceWriter ofTask) {
+    hashKeys = ofTask::keyHashesOf;
+  }
+
   /**
    * Makes the entries from here on independent of those before, so that a reader can start here.
    */
@@ -110,7 +117,7 @@ public final class LogEncoder {
       packer.restart();
     }
     watermark = 0;
-    fired = Bytes.EMPTY;
+    firedKeys = Bytes.EMPTY;
     traces = new TraceCodec();
     timerColumns = new TimerColumns();
   }
@@ -201,7 +208,7 @@ public final class LogEncoder {
     if (timerColumns.write(timers, scratch, packed)) {
       fields.writeZigzag(TimerColumns.firstTime(timers) - watermark);
       write(FIRED, Bytes.of(packed));
-      fired = timers.fired();
+      firedKeys = hashKeys.apply(timers.fired());
     } else {
       fields.writeFixedLong(timers.time());
       fields.write(timers.key().array(), timers.key().from(), timers.key().length());
@@ -214,8 +221,8 @@ public final class LogEncoder {
     Bytes readings = result.readings();
     fields.write(readings.array(), readings.from(), readings.length());
     packed.clear();
-    traces.write(result.trace(), fired, scratch, packed);
-    fired = Bytes.EMPTY;
+    traces.write(result.trace(), firedKeys, scratch, packed);
+    firedKeys = Bytes.EMPTY;
     write(RESULT, Bytes.of(packed));
   }
 

@@ -3,6 +3,7 @@ package dev.reprise.capture.log;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.state.memory.OpenValue;
+import dev.reprise.state.offheap.Native;
 import java.util.Arrays;
 
 /**
@@ -44,15 +45,15 @@ public final class StateHash {
   public static long ofValue(OpenValue value) {
     int length = value.length();
     long sum = seed(length);
-    int last = (length - 1) & -PAIR;
-    for (int at = 0; at != last; at += PAIR) {
-      sum = mix(sum, value.word(at), value.word(at + 8));
+    long at = value.address();
+    for (long last = at + ((length - 1L) & -PAIR); at != last; at += PAIR) {
+      sum = mix(sum, Native.getLong(at), Native.getLong(at + 8));
     }
     long keep = -length & (PAIR - 1L);
     return mix(
         sum,
-        value.word(last) & Unchecked.getLong(KEEP, keep),
-        value.word((length - 1) & -8) & Unchecked.getLong(KEEP, keep + 8));
+        Native.getLong(at) & Unchecked.getLong(KEEP, keep),
+        Native.getLong(at + ((length - 1) & 8)) & Unchecked.getLong(KEEP, keep + 8));
   }
 
   /** The same for a value that is empty, or ends near the end of its array. */

@@ -48,8 +48,12 @@ final class TimerColumns {
     Bytes fired = slice.fired();
     byte[] array = fired.array();
     int count = 0;
+    int shortest = Byte.MAX_VALUE;
     int longest = 0;
     int last = fired.from();
+    long before = 0;
+    scratch.clear();
+    byte[] cells = scratch.reserve(fired.length() + Long.BYTES);
     for (int at = last; at < fired.to(); count++) {
       int length = array[at];
       last = at;
@@ -57,51 +61,69 @@ final class TimerColumns {
       if (length < 0 || at > fired.to() || array[at - 1] != 0) {
         return false;
       }
+      long time = Unchecked.getLong(array, at - 1L - Long.BYTES);
+      Unchecked.putLong(cells, (long) count * Long.BYTES, time - before);
+      before = time;
+      shortest = Math.min(shortest, length);
       longest = Math.max(longest, length);
     }
     if (count == 0
-        || time(array, last) != slice.time()
+        || before != slice.time()
         || !slice.key().equals(new Bytes(array, last + 1, last + 1 + array[last]))) {
       return false;
     }
 
     int words = longest / Long.BYTES + 1;
     int height = count * Long.BYTES;
-    scratch.clear();
-    byte[] cells = scratch.reserve(Math.multiplyExact(height, words + 1));
-    long before = firstTime(slice);
-    for (int at = fired.from(), row = 0; at < fired.to(); row += Long.BYTES) {
-      int length = 1 + array[at];
-      long time = Unchecked.getLong(array, at + length);
-      Unchecked.putLong(cells, row, time - before);
-      before = time;
-      for (int word = 0, taken = 0; word != words; word++, taken += Long.BYTES) {
-        // The time follows the key, so a word that starts within the key is within the record.
-        long bytes = Unchecked.getLong(array, at + Math.min(taken, length));
-        Unchecked.putLong(
-            cells,
-            row + (word + 1L) * height,
-            LittleEndian.lowBytes(bytes ^ ZEROS, Math.max(0, length - taken)) ^ ZEROS);
-      }
-      at += length - 1 + BESIDE_KEY;
-    }
-    Digits.foldHex(cells, height, words * count);
-
     out.writeVarint(count);
     out.writeByte(FOLDED + words);
-    for (int column = 0; column <= words; column++) {
-      columns[column].write(cells, column * height, (column + 1) * height, Long.BYTES, out);
+    Unchecked.putLong(cells, 0, 0);
+    columns[0].write(cells, 0, height, Long.BYTES, out);
+    for (int word = 0; word < words; word++) {
+      if (shortest == longest) {
+        gatherEven(fired, longest, word * Long.BYTES, cells);
+      } else {
+        gather(fired, word * Long.BYTES, cells);
+      }
+      Digits.foldHex(cells, 0, count);
+      columns[1 + word].write(cells, 0, height, Long.BYTES, out);
     }
     return true;
   }
 
-  /** Of a slice that could be packed. */
-  static long firstTime(LogEntry.Timers slice) {
-    return time(slice.fired().array(), slice.fired().from());
+  /** Copies the word at an offset of each timer, with what folds to 0 where its key has ended. */
+  private static void gather(Bytes fired, int offset, byte[] cells) {
+    byte[] array = fired.array();
+    for (long at = fired.from(), row = 0; at != fired.to(); row += Long.BYTES) {
+      int length = Unchecked.getByte(array, at);
+      // The time follows the key, so a word that starts within the key is within the record.
+      long word = Unchecked.getLong(array, at + Math.min(offset, length));
+      Unchecked.putLong(cells, row, ((word ^ ZEROS) & ofKey(length, offset)) ^ ZEROS);
+      at += length + BESIDE_KEY;
+    }
   }
 
-  private static long time(byte[] array, int record) {
-    return LittleEndian.getLong(array, record + 1 + array[record]);
+  /** The same for keys of one length, which most are. No timer's place then waits for another's. */
+  private static void gatherEven(Bytes fired, int length, int offset, byte[] cells) {
+    byte[] array = fired.array();
+    long kept = ofKey(length, offset);
+    long padding = ZEROS & ~kept;
+    long end = (long) fired.to() + offset;
+    for (long at = (long) fired.from() + offset, row = 0; at != end; row += Long.BYTES) {
+      Unchecked.putLong(cells, row, (Unchecked.getLong(array, at) & kept) | padding);
+      at += length + BESIDE_KEY;
+    }
+  }
+
+  /** The bits of the word at an offset of a timer that are its key's, or its length's. */
+  private static long ofKey(int length, int offset) {
+    return LittleEndian.lowBytes(-1, Math.max(0, 1 + length - offset));
+  }
+
+  /** Of a slice that could be packed. */
+  static long firstTime(LogEntry.Timers slice) {
+    Bytes fired = slice.fired();
+    return LittleEndian.getLong(fired.array(), fired.from() + 1 + fired.array()[fired.from()]);
   }
 
   LogEntry.Timers read(long firstTime, Bytes payload) {

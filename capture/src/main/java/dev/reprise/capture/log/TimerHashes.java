@@ -5,8 +5,9 @@ import static dev.reprise.state.KeyedState.NO_WAKE;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.record.Records;
+import java.util.Objects;
 
 /**
  * Packs the hashes of the states that a slice of timers left. Most timers remove their key's state,
@@ -20,37 +21,51 @@ import dev.reprise.data.record.Records;
 final class TimerHashes {
   private TimerHashes() {}
 
-  /** Returns false unless there is one hash for each timer. The caller then drops what it wrote. */
-  static boolean write(Bytes hashes, Bytes fired, ByteWriter out) {
-    var timers = new Records().reset(fired.array(), fired.from(), fired.to());
-    int bits = 0;
-    for (int at = hashes.from(), timer = 0; at < hashes.to(); at += Long.BYTES, timer++) {
-      if (!timers.next()) {
-        return false;
-      }
-      if (timer % Byte.SIZE == 0) {
-        bits = out.size();
-        out.writeByte(0);
-      }
-      long hash = LittleEndian.getLong(hashes.array(), at);
-      int emptied = hash == ofNothing(timers) ? 1 : 0;
-      out.array()[bits] |= (byte) (emptied << (timer % Byte.SIZE));
-      out.writeLowBytes(hash, Long.BYTES * (1 - emptied));
-    }
-    return !timers.next();
-  }
-
-  static Bytes read(ByteReader in, Bytes fired) {
+  /** The hash of each timer's key, as an i64. */
+  static Bytes ofKeys(Bytes fired) {
     var hashes = new ByteWriter();
-    var timers = new Records().reset(fired.array(), fired.from(), fired.to());
-    for (int timer = 0, bits = 0; timers.next(); timer++, bits >>>= 1) {
-      bits = timer % Byte.SIZE == 0 ? in.readByte() : bits;
-      hashes.writeFixedLong((bits & 1) == 0 ? in.readFixedLong() : ofNothing(timers));
+    for (var all = new Records().reset(fired.array(), fired.from(), fired.to()); all.next(); ) {
+      hashes.writeFixedLong(all.keyHash());
     }
     return Bytes.of(hashes);
   }
 
-  private static long ofNothing(Records timer) {
-    return StateHash.ofState(timer.keyHash(), 0, NO_WAKE);
+  /** Takes as many hashes of states as {@linkplain #ofKeys of keys}. */
+  static void write(Bytes hashes, Bytes keys, ByteWriter out) {
+    int count = hashes.length() / Long.BYTES;
+    Objects.checkFromIndexSize(hashes.from(), hashes.length(), hashes.array().length);
+    Objects.checkFromIndexSize(keys.from(), hashes.length(), keys.array().length);
+    byte[] to = out.reserve(hashes.length() + count / Byte.SIZE + 1);
+    long next = out.size();
+    for (int first = 0; first < count; first += Byte.SIZE) {
+      long head = next++;
+      int emptied = 0;
+      for (int bit = 0, bits = Math.min(Byte.SIZE, count - first); bit != bits; bit++) {
+        long at = (long) (first + bit) * Long.BYTES;
+        long hash = Unchecked.getLong(hashes.array(), hashes.from() + at);
+        long left = hash ^ ofNothing(Unchecked.getLong(keys.array(), keys.from() + at));
+        int some = (int) ((left | -left) >>> 63);
+        Unchecked.putLong(to, next, hash);
+        next += Long.BYTES * some;
+        emptied |= (1 - some) << bit;
+      }
+      Unchecked.putByte(to, head, emptied);
+    }
+    out.size((int) next);
+  }
+
+  static Bytes read(ByteReader in, Bytes keys) {
+    var hashes = new ByteWriter();
+    var each = new ByteReader().reset(keys.array(), keys.from(), keys.to());
+    for (int timer = 0, bits = 0; each.remaining() > 0; timer++, bits >>>= 1) {
+      bits = timer % Byte.SIZE == 0 ? in.readByte() : bits;
+      long nothing = ofNothing(each.readFixedLong());
+      hashes.writeFixedLong((bits & 1) == 0 ? in.readFixedLong() : nothing);
+    }
+    return Bytes.of(hashes);
+  }
+
+  private static long ofNothing(long keyHash) {
+    return StateHash.ofState(keyHash, 0, NO_WAKE);
   }
 }

@@ -39,24 +39,21 @@ final class TraceCodec {
   /**
    * Packs a cause's trace.
    *
-   * @param fired the timers that the reader will have from the cause, if any
+   * @param keys {@link TimerHashes#ofKeys} of the timers that the reader will have from the cause
    * @param scratch any writer
    */
-  void write(Trace trace, Bytes fired, ByteWriter scratch, ByteWriter out) {
+  void write(Trace trace, Bytes keys, ByteWriter scratch, ByteWriter out) {
     if (trace.symbols().length() == 0) {
       return;
     }
     Bytes symbols = trace.hasWholeHashes() ? withoutHashes(trace, scratch) : trace.symbols();
-    int column = (fired.length() > 0 ? 2 : 0) + (symbolsOfFirstEvent(trace) % 3 == 0 ? 1 : 0);
+    int column = (keys.length() > 0 ? 2 : 0) + (symbolsOfFirstEvent(trace) % 3 == 0 ? 1 : 0);
     out.writeVarint((long) symbols.length() / Trace.SYMBOL_BYTES * COLUMNS + column);
     columns[column].write(symbols.array(), symbols.from(), symbols.to(), width(column), out);
-    int form = out.size();
-    out.writeByte(OF_TIMERS);
-    if (trace.hasWholeHashes() && TimerHashes.write(trace.hashes(), fired, out)) {
-      return;
-    }
-    out.size(form);
-    if (trace.hashBytes() > 0) {
+    if (trace.hasWholeHashes() && trace.hashes().length() == keys.length()) {
+      out.writeByte(OF_TIMERS);
+      TimerHashes.write(trace.hashes(), keys, out);
+    } else if (trace.hashBytes() > 0) {
       out.writeByte(trace.hasWholeHashes() ? WHOLE : trace.hashBytes());
       out.write(trace.hashes().array(), trace.hashes().from(), trace.hashes().length());
     }
@@ -114,7 +111,7 @@ final class TraceCodec {
     return switch (form) {
       case 0, 2, Long.BYTES -> new Trace(symbols, form, rest);
       case WHOLE -> withHashes(symbols, rest);
-      case OF_TIMERS -> withHashes(symbols, TimerHashes.read(in, fired));
+      case OF_TIMERS -> withHashes(symbols, TimerHashes.read(in, TimerHashes.ofKeys(fired)));
       default -> throw new Malformed("a trace has hashes of the unknown form " + form);
     };
   }

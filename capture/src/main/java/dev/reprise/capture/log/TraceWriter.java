@@ -18,6 +18,7 @@ public final class TraceWriter {
   private static final Class<?> LOADED = SegmentNotes.class;
 
   private final ByteWriter fired = new ByteWriter();
+  private final ByteWriter firedKeyHashes = new ByteWriter();
   private final boolean oldFormat;
 
   private final ByteWriter wholeHashes = new ByteWriter();
@@ -67,8 +68,10 @@ public final class TraceWriter {
   }
 
   /** Notes that the next event is this timer. */
-  public void timer(byte[] key, int offset, int length, long time) {
-    Records.begin(fired, key, offset, length, time);
+  public void timer(ByteWriter key, long keyHash, long time) {
+    Records.begin(fired, key.array(), 0, key.size(), time);
+    firedKeyHashes.writeFixedLong(keyHash);
+    key(keyHash);
   }
 
   /** Notes that the current event sent a record to another task. */
@@ -170,6 +173,13 @@ public final class TraceWriter {
     return Bytes.of(fired);
   }
 
+  /** As {@link TimerHashes#ofKeys}, which it need not work out for what {@link #fired} now gives. */
+  @SuppressWarnings("ReferenceEquality")
+  Bytes keyHashesOf(Bytes timers) {
+    boolean own = timers.array() == fired.array() && timers.length() == fired.size();
+    return own ? Bytes.of(firedKeyHashes) : TimerHashes.ofKeys(timers);
+  }
+
   /** Of each event's key and the state that it left, in order, since the epoch began. */
   public long digest() {
     return digest;
@@ -179,6 +189,7 @@ public final class TraceWriter {
   public void clear() {
     size = 0;
     fired.clear();
+    firedKeyHashes.clear();
     wholeHashes.clear();
   }
 }

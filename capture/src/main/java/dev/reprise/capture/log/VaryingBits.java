@@ -63,8 +63,17 @@ final class VaryingBits {
     long pending = 0;
     long used = 0;
     long at = from;
-    if (bits <= MOST_BITS / 2) {
-      for (long last = to - Long.BYTES - (long) width; at <= last; at += 2L * width) {
+    long lastPair = to - Long.BYTES - (long) width;
+    if (bits <= Integer.SIZE && bits % 4 == 0) { // As with digits, two words make whole bytes.
+      for (; at <= lastPair; at += 2L * width, next += bits >>> 2) {
+        long one = Unchecked.getLong(array, at);
+        long other = Unchecked.getLong(array, at + width);
+        varying |= (one ^ first) | (other ^ first);
+        Unchecked.putLong(
+            packed, next, Long.compress(one, kept) | Long.compress(other, kept) << bits);
+      }
+    } else if (bits <= MOST_BITS / 2) {
+      for (; at <= lastPair; at += 2L * width) {
         long one = Unchecked.getLong(array, at);
         long other = Unchecked.getLong(array, at + width);
         varying |= (one ^ first) | (other ^ first);

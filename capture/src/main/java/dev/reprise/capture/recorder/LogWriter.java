@@ -6,6 +6,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogIndex;
 import dev.reprise.capture.log.Mark;
 import dev.reprise.capture.log.SegmentFilter;
+import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.skeleton.LinePacker;
@@ -63,6 +64,11 @@ public final class LogWriter {
   /** See {@link LogEncoder#packLinesWith}. */
   public void packLinesWith(LinePacker packer) {
     encoder.packLinesWith(packer);
+  }
+
+  /** See {@link LogEncoder#takeTimersFrom}. */
+  public void takeTimersFrom(TraceWriter trace) {
+    encoder.takeTimersFrom(trace);
   }
 
   /** The bytes of the entries so far. */

@@ -8,11 +8,14 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
 import dev.reprise.state.KeyedState;
+import dev.reprise.store.StoredObject;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -147,6 +150,44 @@ class LogRoundTripTest {
       assertThat(readFrom(0)).containsExactly(timers, result);
       assertThat(log.size()).isLessThan(1003 * 17 + kept * 8);
     }
+  }
+
+  @Test
+  void aTasksOwnTimersComeBackWithKeysOfAnyOneLength() throws IOException {
+    var random = new Random(4);
+    var trace = new TraceWriter(1, header());
+    encoder.takeTimersFrom(trace);
+    for (int length = 0; length < 140; length++) {
+      var key = new ByteWriter();
+      int count = 1 + random.nextInt(40);
+      for (int timer = 0; timer < count; timer++) {
+        key.clear();
+        random.ints(length, 0, 16).forEach(it -> key.writeByte(Character.forDigit(it, 16)));
+        long hash = Keys.hash(key.array(), 0, length);
+        trace.timer(key, hash, timer);
+        trace.endEvent(trace.hashState(hash, random.nextInt(2), KeyedState.NO_WAKE));
+      }
+      var timers = new LogEntry.Timers(count - 1, Bytes.of(key), trace.fired());
+      var result = new LogEntry.Result(7, trace.trace());
+      var unaided = new ByteWriter();
+      var other = new LogEncoder(unaided::write);
+      other.restart();
+      other.append(timers, result);
+      log.clear();
+      encoder.restart();
+
+      encoder.append(timers, result);
+
+      assertThat(readFrom(0)).as("length %d", length).containsExactly(timers, result);
+      assertThat(log.toArray()).isEqualTo(unaided.toArray());
+      trace.clear();
+    }
+  }
+
+  private static LogHeader header() {
+    var code = new StoredObject("none", 0, 0);
+    return new LogHeader(
+        "p", 1, 1, "o", 0, code, Map.of(), 0, 0, List.of(), Set.of(), Map.of(), null, LogHeader.RULES);
   }
 
   @Test

@@ -43,7 +43,7 @@ class TraceFuzzTest {
     List<byte[]> packed = new ArrayList<>();
     for (Trace trace : traces) {
       var out = new ByteWriter();
-      writer.write(trace, fired(packed.size()), new ByteWriter(), out);
+      writer.write(trace, TimerHashes.ofKeys(fired(packed.size())), new ByteWriter(), out);
       assertThat(reader.read(Bytes.of(out.toArray()), fired(packed.size()))).isEqualTo(trace);
       packed.add(out.toArray());
     }

@@ -134,10 +134,14 @@ public final class Records {
 
   /** Writes a record up to its value, and returns what {@link #finish} needs after the value. */
   public static int begin(ByteWriter out, byte[] key, int keyOffset, int keyLength, long time) {
-    byte[] to = out.reserve(Varints.MAX_BYTES + keyLength + 16);
+    byte[] to = out.reserve(Varints.MAX_BYTES + keyLength + 32);
     int at = Varints.put(keyLength, to, out.size());
     if (keyLength <= 16 && keyOffset >= 0 && keyOffset <= key.length - 16) {
       copyTwoWords(key, keyOffset, to, at);
+    } else if (keyLength > 16 && keyLength <= 48 && keyOffset >= 0 && keyOffset <= key.length - 48) {
+      copyTwoWords(key, keyOffset, to, at);
+      copyTwoWords(key, keyOffset + 16L, to, at + 16L);
+      copyTwoWords(key, keyOffset + 32L, to, at + 32L);
     } else {
       System.arraycopy(key, keyOffset, to, at, keyLength);
     }

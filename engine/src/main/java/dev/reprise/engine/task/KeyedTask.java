@@ -285,8 +285,7 @@ public final class KeyedTask implements Task {
 
   private void fire(long time, long hash) {
     if (trace.on()) {
-      trace.timer(dueKey.array(), 0, dueKey.size(), time);
-      trace.key(hash);
+      trace.timer(dueKey, hash, time);
     }
     slot.openDue(dueKey.array(), dueKey.size(), hash);
     slot.wake = NO_WAKE;

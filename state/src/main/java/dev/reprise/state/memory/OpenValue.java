@@ -47,6 +47,11 @@ public final class OpenValue {
     return length;
   }
 
+  /** Where a value that is not empty starts, for a reader that keeps to its words. */
+  public long address() {
+    return address + checked(0);
+  }
+
   public long word(int at) {
     return Native.getLong(address + checked(at));
   }
