@@ -173,7 +173,9 @@ public final class TraceWriter {
     return Bytes.of(fired);
   }
 
-  /** As {@link TimerHashes#ofKeys}, which it need not work out for what {@link #fired} now gives. */
+  /**
+   * As {@link TimerHashes#ofKeys}, which it need not work out for what {@link #fired} now gives.
+   */
   @SuppressWarnings("ReferenceEquality")
   Bytes keyHashesOf(Bytes timers) {
     boolean own = timers.array() == fired.array() && timers.length() == fired.size();

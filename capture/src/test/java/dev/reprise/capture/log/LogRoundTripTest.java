@@ -187,7 +187,20 @@ class LogRoundTripTest {
   private static LogHeader header() {
     var code = new StoredObject("none", 0, 0);
     return new LogHeader(
-        "p", 1, 1, "o", 0, code, Map.of(), 0, 0, List.of(), Set.of(), Map.of(), null, LogHeader.RULES);
+        "p",
+        1,
+        1,
+        "o",
+        0,
+        code,
+        Map.of(),
+        0,
+        0,
+        List.of(),
+        Set.of(),
+        Map.of(),
+        null,
+        LogHeader.RULES);
   }
 
   @Test

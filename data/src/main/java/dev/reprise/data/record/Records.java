@@ -138,7 +138,10 @@ public final class Records {
     int at = Varints.put(keyLength, to, out.size());
     if (keyLength <= 16 && keyOffset >= 0 && keyOffset <= key.length - 16) {
       copyTwoWords(key, keyOffset, to, at);
-    } else if (keyLength > 16 && keyLength <= 48 && keyOffset >= 0 && keyOffset <= key.length - 48) {
+    } else if (keyLength > 16
+        && keyLength <= 48
+        && keyOffset >= 0
+        && keyOffset <= key.length - 48) {
       copyTwoWords(key, keyOffset, to, at);
       copyTwoWords(key, keyOffset + 16L, to, at + 16L);
       copyTwoWords(key, keyOffset + 32L, to, at + 32L);

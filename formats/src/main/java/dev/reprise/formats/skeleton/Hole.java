@@ -31,7 +31,9 @@ sealed interface Hole {
   /** An enum's constant, whose names are the words from {@code firstWord} on. */
   record Constant(MemberNames names, int firstWord) implements Hole {}
 
-  /** The rest of a string. It is sought among the words up to a length, which is -1 if none recur. */
+  /**
+   * The rest of a string. It is sought among the words up to a length, which is -1 if none recur.
+   */
   record Text(int longestWord, Alphabet alphabet) implements Hole {}
 
   /** Any JSON at all, which is packed as it is. */

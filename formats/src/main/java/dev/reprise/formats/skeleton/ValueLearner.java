@@ -150,7 +150,8 @@ final class ValueLearner {
             .filter(it -> counts.get(it) >= LEAST_RECURRENCES)
             .mapToLong(it -> it.length() - start.length())
             .sum();
-    if (recurring > NEARLY_ALL || (recurring > 0.25 && spared > (long) SEARCH_BYTES * texts.size())) {
+    if (recurring > NEARLY_ALL
+        || (recurring > 0.25 && spared > (long) SEARCH_BYTES * texts.size())) {
       counts.forEach(
           (text, n) -> recurrences.merge(text.substring(1, text.length() - 1), n, Integer::sum));
       int longest = distinct.stream().mapToInt(it -> it.length() - 2).max().orElse(0);

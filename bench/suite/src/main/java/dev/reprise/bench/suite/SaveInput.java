@@ -3,7 +3,9 @@ package dev.reprise.bench.suite;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** Writes a workload's input as two files of lines. It takes a name, events, a seed and a folder. */
+/**
+ * Writes a workload's input as two files of lines. It takes a name, events, a seed and a folder.
+ */
 public final class SaveInput {
   private SaveInput() {}
 
