@@ -147,7 +147,7 @@ final class ValueLearner {
     String start = enough ? commonStart(distinct) : "\"";
     long spared =
         texts.stream()
-            .filter(it -> counts.get(it) >= LEAST_RECURRENCES)
+            .filter(it -> counts.getOrDefault(it, 0) >= LEAST_RECURRENCES)
             .mapToLong(it -> it.length() - start.length())
             .sum();
     if (recurring > NEARLY_ALL
