@@ -46,7 +46,7 @@ final class TimerHashes {
         long left = hash ^ ofNothing(Unchecked.getLong(keys.array(), keys.from() + at));
         int some = (int) ((left | -left) >>> 63);
         Unchecked.putLong(to, next, hash);
-        next += Long.BYTES * some;
+        next += (long) Long.BYTES * some;
         emptied |= (1 - some) << bit;
       }
       Unchecked.putByte(to, head, emptied);
