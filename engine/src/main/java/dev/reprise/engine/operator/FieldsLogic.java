@@ -121,7 +121,7 @@ public final class FieldsLogic<K, T, S, R>
     this.out = out;
     this.fields = process.fields().toArray(StateField<?>[]::new);
     this.timerChain = new TimerChain(slot);
-    this.changedEntries = new ChangedEntries(chain::storesChangedEntriesOf, this::get);
+    this.changedEntries = new ChangedEntries(chain::storesChangedEntriesOf);
     List<PartTree> trees = new ArrayList<>();
     List<PartTree> collections = new ArrayList<>();
     List<TimerSet<?>> timerSets = new ArrayList<>();

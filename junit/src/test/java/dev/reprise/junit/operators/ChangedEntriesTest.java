@@ -11,18 +11,13 @@ import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
 import dev.reprise.junit.TestPipeline;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** A change to an object in a key's list or map is stored, as one to the key's own value is. */
 class ChangedEntriesTest {
@@ -40,92 +35,6 @@ class ChangedEntriesTest {
       StateField.map("map", Integer.class, Tally.class);
   private static final StateField<SortedMapState<Integer, Tally>> SORTED =
       StateField.sortedMap("sorted", Integer.class, Tally.class);
-
-  /** The JDK's collections, which get the same calls. */
-  private static final class Model {
-    final ArrayDeque<Tally> list = new ArrayDeque<>();
-    final TreeMap<Integer, Tally> map = new TreeMap<>();
-    final TreeMap<Integer, Tally> sorted = new TreeMap<>();
-
-    void call(KeyState<Tally> state, Random random) {
-      List<Tally> ours = new ArrayList<>();
-      List<Tally> theirs = new ArrayList<>();
-      for (int step = random.nextInt(30); step > 0; step--) {
-        int key = random.nextInt(12);
-        boolean inOrder = random.nextBoolean();
-        MapState<Integer, Tally> stored = inOrder ? state.get(SORTED) : state.get(MAP);
-        TreeMap<Integer, Tally> plain = inOrder ? sorted : map;
-        switch (random.nextInt(12)) {
-          case 0, 1 -> {
-            stored.put(key, made(ours));
-            plain.put(key, made(theirs));
-          }
-          case 2 -> {
-            state.get(LIST).add(made(ours));
-            list.add(made(theirs));
-          }
-          case 3, 4 -> {
-            ours.add(stored.get(key));
-            theirs.add(plain.get(key));
-          }
-          case 5 -> {
-            ours.add(stored.remove(key));
-            theirs.add(plain.remove(key));
-          }
-          case 6 -> {
-            ours.add(inOrder ? state.get(LIST).first() : state.get(LIST).removeFirst());
-            theirs.add(inOrder ? list.peek() : list.poll());
-          }
-          case 7 -> {
-            stored.forEach(it -> ours.add(it.getValue()));
-            theirs.addAll(plain.values());
-          }
-          case 8 -> {
-            state.get(LIST).forEach(ours::add);
-            theirs.addAll(list);
-          }
-          case 9 -> {
-            var found =
-                inOrder ? state.get(SORTED).floorEntry(key) : state.get(SORTED).pollLastEntry();
-            var expected = inOrder ? sorted.floorEntry(key) : sorted.pollLastEntry();
-            ours.add(found == null ? null : found.getValue());
-            theirs.add(expected == null ? null : expected.getValue());
-          }
-          case 10 -> {
-            state.get(SORTED).headMap(key / 3, false).clear();
-            sorted.headMap(key / 3, false).clear();
-          }
-          default -> {
-            if (key == 0) {
-              stored.clear();
-              plain.clear();
-            }
-          }
-        }
-        int some = random.nextInt(ours.size() + 1);
-        if (some < ours.size() && ours.get(some) != null) {
-          ours.get(some).count++;
-          theirs.get(some).count++;
-        }
-        assertThat(ours.toString()).isEqualTo(theirs.toString());
-      }
-    }
-
-    private static Tally made(List<Tally> held) {
-      held.add(new Tally());
-      return held.getLast();
-    }
-  }
-
-  @ParameterizedTest
-  @MethodSource("dev.reprise.junit.operators.Script#seeds")
-  void objectsBehaveAsInTheJdksCollections(long seed) {
-    var model = new Model();
-    var random = new Random(seed);
-    Consumer<KeyState<Tally>> call = state -> model.call(state, random);
-    assertThat(after(IntStream.range(0, 40).mapToObj(_ -> call).toList()))
-        .isEqualTo(model.list + " " + model.map.values() + " " + model.sorted.values());
-  }
 
   @Test
   void anObjectThatIsFilledAgainForEachEntryLeavesTheEarlierOnesAlone() {
@@ -169,16 +78,32 @@ class ChangedEntriesTest {
   }
 
   @Test
-  void anObjectMayMoveToAnotherCollection() {
-    Consumer<KeyState<Tally>> first = state -> state.get(MAP).put(1, new Tally());
-    Consumer<KeyState<Tally>> second =
+  void anObjectThatIsGivenBackUnderAnotherKeyLeavesItsOldEntryAlone() {
+    Consumer<KeyState<Tally>> first = state -> state.get(SORTED).put(0, new Tally());
+    Consumer<KeyState<Tally>> next =
         state -> {
-          Tally moved = requireNonNull(state.get(MAP).get(1));
-          state.get(SORTED).put(1, moved);
-          state.get(MAP).remove(1);
-          moved.count++;
+          var last = requireNonNull(state.get(SORTED).lastEntry());
+          last.getValue().count += 5;
+          state.get(SORTED).put(last.getKey() + 1, last.getValue());
         };
-    assertThat(after(List.of(first, second))).isEqualTo("[] [] [1]");
+    assertThat(after(List.of(first, next, next))).isEqualTo("[] [] [0, 5, 10]");
+  }
+
+  @Test
+  void objectsThatWereGivenBackDoNotCrowdOutThoseThatAreHeld() {
+    Consumer<KeyState<Tally>> call =
+        state -> {
+          MapState<Integer, Tally> map = state.get(MAP);
+          map.put(0, new Tally());
+          map.put(1, new Tally());
+          Tally held = null;
+          for (int i = 0; i < 300_000; i++) {
+            map.put(0, requireNonNull(map.get(0)));
+            held = i == 120_000 ? map.get(1) : held;
+          }
+          requireNonNull(held).count++;
+        };
+    assertThat(after(List.of(call))).isEqualTo("[] [0, 1] []");
   }
 
   @Test

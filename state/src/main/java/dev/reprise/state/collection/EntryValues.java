@@ -31,13 +31,13 @@ sealed class EntryValues<V> permits TrackedValues {
     return codec.decodeOrNull(tree.get(key));
   }
 
-  /** Is told of each value that has been written, with its bytes. */
-  void written(ByteWriter key, V value, ByteWriter bytes, boolean appended) {}
+  /** Is told of each value that has been written. */
+  void written(ByteWriter key, V value) {}
 
   final void put(ByteWriter key, V value) {
     ByteWriter bytes = codec.encode(value);
     tree.put(key, time.getAsLong(), bytes.array(), 0, bytes.size());
-    written(key, value, bytes, false);
+    written(key, value);
     bytes.release();
   }
 
@@ -46,7 +46,7 @@ sealed class EntryValues<V> permits TrackedValues {
     ByteWriter bytes = codec.encode(value);
     key.clear();
     tree.append(key, PartTree.NOTHING, time.getAsLong(), bytes.array(), 0, bytes.size());
-    written(key, value, bytes, true);
+    written(key, value);
     bytes.release();
   }
 

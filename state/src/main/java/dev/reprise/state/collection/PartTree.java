@@ -214,6 +214,11 @@ public final class PartTree {
     }
   }
 
+  /** Whether a cursor's value still lies in its leaf, and so is what its entry has now. */
+  boolean isLent(ByteReader value) {
+    return borrower != null && borrower.has(value);
+  }
+
   /** A key in the form that searches take. */
   static ByteWriter key(byte[] bytes) {
     var key = new ByteWriter(bytes.length + PartBuffer.PADDING);

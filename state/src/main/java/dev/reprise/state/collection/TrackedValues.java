@@ -14,13 +14,12 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Values that code can change. An object that a call has got or put stands for its entry until the
- * call ends, and is then stored again if it has changed.
+ * Values that code can change. What goes in is a copy. What comes out is the entry's own object
+ * until it is given back, and is stored at the end of the call if it has changed.
  *
- * <p>It stands for at most one entry of a collection, which is the latest, since code may fill one
- * object again for each. Removals are not followed: an object whose entry is gone is not stored.
+ * <p>Removals are not followed: an object whose entry is gone is not stored.
  */
-@SuppressWarnings("ReferenceEquality") // Equal objects may stand for different entries.
+@SuppressWarnings("ReferenceEquality") // Equal objects may belong to different entries.
 final class TrackedValues<V> extends EntryValues<V> {
   /**
    * A collection may be larger than memory, so past this half are stored and let go. Those from the
@@ -30,45 +29,35 @@ final class TrackedValues<V> extends EntryValues<V> {
 
   private static final long BYTES_TO_TRACK_ONE = 128;
 
-  /** Up to so many are searched one by one. */
+  /** An index pays only for more objects than this, and more searches. */
   private static final int FEW = 8;
 
-  /** An object that stands for an entry. */
-  final class Tracked {
-    private final Bytes key;
+  /** An object that was handed out. */
+  private final class Tracked {
+    private final byte[] key;
     private final V value;
-    private final boolean wasRead;
+    private final byte[] stored;
     private final long changesBefore = tree.changes();
-    private byte[] stored;
-    private boolean superseded;
-    private boolean appended;
+    private boolean released;
 
-    /** The entry of another collection that it was read from, and stands for while that lasts. */
-    private TrackedValues<?>.@Nullable Tracked origin;
-
-    private Tracked(byte[] key, V value, byte[] stored, boolean wasRead) {
-      this.key = Bytes.of(key);
+    private Tracked(byte[] key, V value, byte[] stored) {
+      this.key = key;
       this.value = value;
       this.stored = stored;
-      this.wasRead = wasRead;
-    }
-
-    private boolean hasEntry() {
-      return !superseded && tree.get(key.array()) != null;
-    }
-
-    private boolean standsForEntry() {
-      return !superseded && (origin == null || !origin.hasEntry());
     }
 
     private long bytes() {
-      return BYTES_TO_TRACK_ONE + key.length() + stored.length;
+      return BYTES_TO_TRACK_ONE + key.length + stored.length;
     }
   }
 
-  private final ChangedEntries owner;
   private final List<Tracked> all = new ArrayList<>();
   private long bytes;
+  private int searches;
+
+  // No key lies beyond these, so a scan in either direction needs no search.
+  private byte[] lowest = PartTree.NOTHING;
+  private byte[] highest = PartTree.NOTHING;
 
   // The latest of the first so many, for each key and each object.
   private Map<Bytes, Tracked> byKey = Map.of();
@@ -76,14 +65,16 @@ final class TrackedValues<V> extends EntryValues<V> {
   private int keysIndexed;
   private int objectsIndexed;
 
-  TrackedValues(PartTree tree, Codec<V> codec, LongSupplier time, ChangedEntries owner) {
+  TrackedValues(PartTree tree, Codec<V> codec, LongSupplier time) {
     super(tree, codec, time);
-    this.owner = owner;
   }
 
   @Override
   V read(ByteReader key, ByteReader value) {
-    return track(Arrays.copyOf(key.array(), key.limit()), value);
+    byte[] whole = Arrays.copyOf(key.array(), key.limit());
+    // A cursor looks ahead, and the entry may have been replaced or removed since.
+    ByteReader current = tree.isLent(value) ? value : tree.get(whole);
+    return current == null ? codec.decode(value) : track(whole, current);
   }
 
   @Override
@@ -98,38 +89,38 @@ final class TrackedValues<V> extends EntryValues<V> {
   }
 
   private V track(byte[] key, ByteReader in) {
-    Tracked known = at(Bytes.of(key));
-    if (known != null && known.standsForEntry()) {
-      return known.value;
+    if (all.isEmpty()) {
+      lowest = highest = key;
+    } else if (Arrays.compareUnsigned(key, highest) > 0) {
+      highest = key;
+    } else if (Arrays.compareUnsigned(key, lowest) < 0) {
+      lowest = key;
+    } else {
+      Tracked known = at(key);
+      if (known != null && !known.released) {
+        return known.value;
+      }
     }
     byte[] stored = Arrays.copyOfRange(in.array(), in.position(), in.limit());
     V value = codec.decode(in);
-    supersede(known);
-    add(new Tracked(key, value, stored, true));
+    add(new Tracked(key, value, stored));
     return value;
   }
 
   @Override
-  void written(ByteWriter key, V value, ByteWriter encoded, boolean appended) {
-    Tracked known = at(Bytes.of(key));
-    if (known != null && known.value == value && !known.superseded) {
-      bytes += encoded.size() - known.stored.length;
-      known.stored = encoded.toArray();
-      return;
-    }
-    supersede(known);
-    if (!owner.isKeysValue(value)) {
-      supersede(of(value));
-      var made = new Tracked(key.toArray(), value, encoded.toArray(), false);
-      made.origin = owner.originOf(value, this);
-      made.appended = appended;
-      add(made);
+  void written(ByteWriter key, V value) {
+    if (!all.isEmpty()) {
+      Tracked replaced = at(key.toArray());
+      release(replaced);
+      if (replaced == null || replaced.value != value) {
+        release(of(value));
+      }
     }
   }
 
-  private void supersede(@Nullable Tracked earlier) {
-    if (earlier != null) {
-      earlier.superseded = true;
+  private void release(@Nullable Tracked it) {
+    if (it != null) {
+      it.released = true;
     }
   }
 
@@ -137,18 +128,30 @@ final class TrackedValues<V> extends EntryValues<V> {
     all.add(latest);
     bytes += latest.bytes();
     if (bytes > MOST_BYTES) {
-      List<Tracked> middle = all.subList(all.size() / 4, all.size() * 3 / 4);
-      middle.forEach(this::storeIfChanged);
-      middle.clear();
-      bytes = all.stream().mapToLong(Tracked::bytes).sum();
+      all.removeIf(it -> it.released);
       dropIndexes();
+      count();
+      if (bytes > MOST_BYTES * 3 / 4) {
+        List<Tracked> middle = all.subList(all.size() / 4, all.size() * 3 / 4);
+        middle.forEach(this::storeIfChanged);
+        middle.clear();
+        count();
+      }
     }
   }
 
-  private @Nullable Tracked at(Bytes key) {
-    if (all.size() <= FEW) {
+  private void count() {
+    bytes = all.stream().mapToLong(Tracked::bytes).sum();
+  }
+
+  private boolean searchesOneByOne() {
+    return all.size() <= FEW || searches++ < FEW;
+  }
+
+  private @Nullable Tracked at(byte[] key) {
+    if (searchesOneByOne()) {
       for (int i = all.size() - 1; i >= 0; i--) {
-        if (all.get(i).key.equals(key)) {
+        if (Arrays.equals(all.get(i).key, key)) {
           return all.get(i);
         }
       }
@@ -156,13 +159,13 @@ final class TrackedValues<V> extends EntryValues<V> {
     }
     byKey = keysIndexed == 0 ? new HashMap<>() : byKey;
     for (; keysIndexed < all.size(); keysIndexed++) {
-      byKey.put(all.get(keysIndexed).key, all.get(keysIndexed));
+      byKey.put(Bytes.of(all.get(keysIndexed).key), all.get(keysIndexed));
     }
-    return byKey.get(key);
+    return byKey.get(Bytes.of(key));
   }
 
   private @Nullable Tracked of(Object value) {
-    if (all.size() <= FEW) {
+    if (searchesOneByOne()) {
       for (int i = all.size() - 1; i >= 0; i--) {
         if (all.get(i).value == value) {
           return all.get(i);
@@ -177,12 +180,6 @@ final class TrackedValues<V> extends EntryValues<V> {
     return byObject.get(value);
   }
 
-  /** The entry that an object was read from, if it was one of this collection's. */
-  @Nullable Tracked originOf(Object value) {
-    Tracked known = of(value);
-    return known != null && known.wasRead ? known : null;
-  }
-
   void storeChanges() {
     for (int i = 0; i < all.size(); i++) {
       storeIfChanged(all.get(i));
@@ -191,19 +188,15 @@ final class TrackedValues<V> extends EntryValues<V> {
 
   /** Other bytes are no proof, since decoding alone may change a value, as a converter can. */
   private void storeIfChanged(Tracked it) {
-    if (!it.standsForEntry() || (it.changesBefore != tree.changes() && !it.hasEntry())) {
-      return;
-    }
-    // A key's first value may be set only after a list has been given its past.
-    if (it.appended && owner.isKeysValue(it.value)) {
+    if (it.released || (it.changesBefore != tree.changes() && tree.get(it.key) == null)) {
       return;
     }
     ByteWriter encoded = codec.encode(it.value);
     if (!Arrays.equals(encoded.array(), 0, encoded.size(), it.stored, 0, it.stored.length)) {
       byte[] now = encoded.toArray();
       encoded = codec.encode(codec.decode(new ByteReader(it.stored)));
-      if (!Arrays.equals(encoded.array(), 0, encoded.size(), now, 0, now.length) && it.hasEntry()) {
-        tree.put(it.key.array(), time.getAsLong(), now);
+      if (!Arrays.equals(encoded.array(), 0, encoded.size(), now, 0, now.length)) {
+        tree.put(it.key, time.getAsLong(), now);
       }
     }
     encoded.release();
@@ -213,6 +206,7 @@ final class TrackedValues<V> extends EntryValues<V> {
     if (!all.isEmpty()) {
       all.clear();
       bytes = 0;
+      searches = 0;
       dropIndexes();
     }
   }

@@ -105,6 +105,11 @@ final class TreeCursor<T> implements Iterator<T> {
     return decoder.apply(reader(key), value);
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  boolean has(ByteReader found) {
+    return value == found;
+  }
+
   /** Keeps the value that is waiting to be taken, if any, from a change to its leaf. */
   void copyValue() {
     if (waiting) {

@@ -75,7 +75,7 @@ class SortedMapViewTest {
                 StateField.list("l", Long.class),
                 new PartTree(parts),
                 () -> 0,
-                new ChangedEntries(_ -> false, () -> null));
+                new ChangedEntries(_ -> false));
     var tree = new PartTree(parts);
     var map =
         (MapState<Long, Long>)
@@ -83,7 +83,7 @@ class SortedMapViewTest {
                 StateField.map("m", Long.class, Long.class),
                 tree,
                 () -> 0,
-                new ChangedEntries(_ -> false, () -> null));
+                new ChangedEntries(_ -> false));
     for (long i = 0; i < 3; i++) {
       list.add(i);
       map.put(i, i);
