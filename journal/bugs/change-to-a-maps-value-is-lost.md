@@ -8,3 +8,4 @@
 - **Options.** Failing the event needs the same tracking, and gives the user less. Java's aliasing in full would have changed two programs that were right under 0.7.0: one that fills one object again for each `add`, and one that adds the key's value to a history before it changes that. Both still get copies.
 - **Cost.** A copy of the bytes and one more encoding for each changeable object that a call touches. Not measured. A program that relied on two readings of one entry being two objects must now copy one.
 - **What remains.** A collection may be larger than memory, so a call tracks only 32 MiB of one, or about 240,000 small entries. A change to an object that was let go is lost. Weak references would make the result depend on the collector, and keeping everything would fill the heap in a loop that only reads.
+- **Since then,** what is put is [no longer tracked](../one-rule-for-stored-objects.md).

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * One key's map. It may be larger than memory: a change rewrites a few kilobytes, and iteration
  * reads as it goes. Entries come in the order of their keys' encoded bytes, which depends on the
  * keys alone but is not their natural order. It may be changed while it is being iterated. It is
- * valid only during the call that it was got in. A change to a value that the call has got or put
- * is stored when the call returns.
+ * valid only during the call that it was got in. A value goes in as a copy. One that comes out is
+ * stored with its changes when the call returns, unless it has been put in this map again.
  */
 public interface MapState<K, V> extends Iterable<Map.Entry<K, V>> {
   @Nullable V get(K key);
