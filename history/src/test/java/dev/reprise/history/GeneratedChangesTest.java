@@ -140,9 +140,11 @@ class GeneratedChangesTest {
         Path chain = production.fetch(new Selection.Chain(lines.getLast().id(), null, reach));
         var printed = new ByteArrayOutputStream();
         Verdict verdict = Replay.run(chain, null, new Answers().set(fix), printed);
-        if (verdict.verdict() == Verdict.Outcome.CANNOT_VERIFY) {
+        // A chain on which every event matches still prints lines, and is held to them.
+        if (verdict.verdict() == Verdict.Outcome.CANNOT_VERIFY
+            && (name.equals("lag") || !verdict.toString().contains("every event matched"))) {
           assertThat(verdict.toString())
-              .containsAnyOf("another lag", "the chain lacks", "every event matched");
+              .contains(name.equals("lag") ? "another lag" : "the chain lacks");
         } else {
           assertThat(printed.toString(StandardCharsets.UTF_8).lines())
               .as("%s > %s, %s", bug, fix, reach)

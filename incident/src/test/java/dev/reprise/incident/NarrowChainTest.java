@@ -1,5 +1,6 @@
 package dev.reprise.incident;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
@@ -9,15 +10,18 @@ import dev.reprise.incident.trial.EventChanges;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
+import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,8 +75,26 @@ class NarrowChainTest {
   void onlyAWideOneJudgesAnotherKeyFunction() throws Exception {
     try (Recording run = record(false, LongStream.of(15, 10, 12))) {
       assertThat(replay(run, Selection.Chain.Width.CHEAP, "keys", "3"))
-          .contains("cannot verify", "--wide");
+          .contains("key: production \"key 0\", replay \"key 1\"", "lacks the events of file that sent its keys nothing", "cannot verify the lines", "--wide");
       assertThat(replay(run, Selection.Chain.Width.ALL, "keys", "3")).endsWith("\"total\":2}");
+    }
+  }
+
+  @Test
+  void oneThatStartsFromStateJudgesNoOtherKeyFunction() throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("file"));
+    Files.writeString(folder.resolve("a.jsonl"), "10\n");
+    try (Recording run =
+        new Recording(dir, 1)
+            .set(Map.of("twice", "false"))
+            .use(Counts.class, Map.of("file", folder + "?follow=true"))
+            .start(1, Set.of("in", "file", "count"))
+            .commitAfter(2)) {
+      Files.writeString(folder.resolve("a.jsonl"), "16\n", StandardOpenOption.APPEND);
+      Path chain = chain(run.commitAfter(2).stop(), 0, Selection.Chain.Width.CHEAP);
+      assertThat(Replay.run(chain, null, new Answers().set(Map.of("keys", "3")), null).toString())
+          .startsWith("cannot verify")
+          .contains("another key", "--wide");
     }
   }
 
@@ -115,7 +137,11 @@ class NarrowChainTest {
     try (Recording run = record(true, lines)) {
       for (String shown : List.of("120", "200")) {
         assertThat(replay(run, Selection.Chain.Width.CHEAP, "shown", shown))
-            .contains("cannot verify", "--wide");
+            .contains("lacks the events of count and file that sent its keys nothing", "cannot verify the lines", "--wide");
+      }
+      try (Bundle chain = Bundle.open(chain(run, null, Selection.Chain.Width.CHEAP))) {
+        assertThat(requireNonNull(chain.contents().chain()).limits())
+            .anyMatch(it -> it.contains("other keys of count"));
       }
       assertThat(replay(run, Selection.Chain.Width.ALL, "shown", "200")).endsWith("\"total\":4}");
     }
@@ -155,11 +181,15 @@ class NarrowChainTest {
         .stop();
   }
 
+  private static Path chain(Recording run, @Nullable Integer epochs, Selection.Chain.Width width)
+      throws Exception {
+    return run.fetch(new Selection.Chain(run.find("\"total\":2").getLast().id(), epochs, width));
+  }
+
   /** The last line of a fix, on the chain of production's second count, or else the verdict. */
   private static String replay(
       Recording run, Selection.Chain.Width width, String name, String value) throws Exception {
-    Path chain =
-        run.fetch(new Selection.Chain(run.find("\"total\":2").getLast().id(), null, width));
+    Path chain = chain(run, null, width);
     assertThat(Replay.run(chain, null, null).exitCode()).isZero();
     var fix = new Answers().set(Map.of(name, value));
     Verdict verdict = Replay.run(chain, null, fix, null);
