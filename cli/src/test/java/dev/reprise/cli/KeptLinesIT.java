@@ -3,6 +3,7 @@ package dev.reprise.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.cli.paidvisits.PaidVisits;
+import dev.reprise.cli.paidvisits.TimedVisits;
 import dev.reprise.fixtures.PipelineJar;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A kept line is that of a real run, or keep says that it is not. */
 class KeptLinesIT {
@@ -43,6 +46,36 @@ class KeptLinesIT {
     assertThat(dir.resolve("src/test/resources/incidents/it.approved.jsonl"))
         .content()
         .contains("{\"user\":\"ann\",\"cents\":168}");
+  }
+
+  /** The last visit keeps the fix's timer within the chain, or leaves it beyond its end. */
+  @ParameterizedTest
+  @CsvSource({"clicks, 300", "clicks, 115", "orders, 300"})
+  void aMovedTimersLineIsNotTakenForAnEarlierOne(String kind, int last) throws Exception {
+    Path in = Files.createFile(Files.createDirectory(dir.resolve("in")).resolve("a.jsonl"));
+    Path jar = PipelineJar.of(dir, TimedVisits.class);
+    pay(0, 1, false);
+    input.append(other(50));
+    pay(100, 2, false);
+    pay(101, 3, false);
+    pay(102, 4, false);
+    Files.writeString(in, input + other(last));
+    shell.ok("submit", jar, "--name=p", "--in=in=in?follow=true", "--out=out=out", "--parallelism=1", "--set=kind=" + kind);
+    String line = "{\"user\":\"ann\",\"cents\":%d}".formatted(kind.equals("clicks") ? 9 : 4);
+    Outputs.await(dir.resolve("out"), kind.equals("clicks") ? 3 : 5);
+    shell.ok("stop", "p");
+    String id = shell.ok("find", "p", "--match=" + line, "--json").json().getFirst().get("id").asText();
+    shell.ok("fetch", "p", "--chain", id, "-o", "p.bundle");
+
+    assertThat(keep("longer").exitedWith(0).out()).doesNotContain(NOT_REAL);
+    assertThat(dir.resolve("src/test/resources/incidents/it.approved.jsonl"))
+        .content()
+        .contains(line);
+  }
+
+  private static String other(int second) {
+    return "{\"user\":\"bob\",\"ts\":%d,\"cents\":0,\"card\":false}\n"
+        .formatted(1_767_225_600_000L + second * 1000L);
   }
 
   @Test

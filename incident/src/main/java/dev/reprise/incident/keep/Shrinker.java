@@ -100,7 +100,7 @@ record Shrinker(
               target.part(),
               suspects.spoilsIn(target.part()),
               ran.unverified(),
-              test.second() != null || suspects.hasRealValues(target, test.after()));
+              test.second() != null || suspects.surelyHasRealValues(target, test.after()));
         }
         Optional<Voice> silent = search.unwitnessed();
         if (silent.isPresent()) {

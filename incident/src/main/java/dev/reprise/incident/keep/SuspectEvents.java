@@ -15,10 +15,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,8 +84,8 @@ final class SuspectEvents implements EventChanges.Listener {
   /** By operator, where the fix can send. */
   private final Map<String, Set<String>> routes = new HashMap<>();
 
-  /** By part and key, what the timers send that only the fix has. */
-  private final Map<List<Object>, Set<List<String>>> ofNewTimers = new HashMap<>();
+  /** By part and key. */
+  private final Map<List<Object>, MovedTimers> timers = new HashMap<>();
 
   SuspectEvents(Contents contents) {
     this.focus = contents.output() == null ? null : EventId.of(contents.output());
@@ -116,8 +116,9 @@ final class SuspectEvents implements EventChanges.Listener {
     }
     var place = new Excerpt.Place(event.log().epoch(), event.event().number());
     Bytes key = Bytes.of(event.event().key().toArray());
-    if (was == null && event.event().kind() == Event.Kind.TIMER) {
-      ofNewTimers.computeIfAbsent(List.of(part, key), _ -> new HashSet<>()).addAll(outputs(is));
+    List<List<String>> sent = outputs(is);
+    if (event.hasState()) {
+      timers.computeIfAbsent(List.of(part, key), _ -> new MovedTimers()).note(all.size(), pair, sent);
     }
     Set<Voice> voices = Voice.allOf(is);
     // A record that never came is the doing of an operator upstream.
@@ -146,7 +147,7 @@ final class SuspectEvents implements EventChanges.Listener {
                     || was.event().state().differsFrom(is.event().state())),
             shared.computeIfAbsent(voices, it -> it),
             shared.computeIfAbsent(silenced, it -> it),
-            !outputs(was).containsAll(outputs(is))));
+            !outputs(was).containsAll(sent)));
   }
 
   private boolean hasRoute(Voice voice) {
@@ -199,15 +200,37 @@ final class SuspectEvents implements EventChanges.Listener {
 
   /**
    * Whether what the fix does in a test has the target's values in the whole bundle. If it moves
-   * the target's timer, those are the values of one of the key's new timers.
+   * the target's timer, those are the values of the timer in its place.
    */
   boolean hasRealValues(Target target, Transcript test) {
-    List<List<String>> sent =
-        test.outputsOf(target.id.operator()).map(Transcript.Output::content).toList();
-    Set<List<String>> moved = ofNewTimers.getOrDefault(List.of(target.part, target.key), Set.of());
-    return (target.dropped == Event.Kind.TIMER && !moved.isEmpty())
-        ? sent.stream().anyMatch(moved::contains)
-        : sent.containsAll(target.right);
+    List<List<String>> sent = sentBeside(target, test);
+    return timersOf(target).map(it -> it.hasLine(target, sent)).orElse(sent.containsAll(target.right));
+  }
+
+  /** Whether a test has those values, and they can't be another timer's. */
+  boolean surelyHasRealValues(Target target, Transcript test) {
+    return hasRealValues(target, test)
+        && timersOf(target).filter(it -> it.isInDoubt(target, sentBeside(target, test))).isEmpty();
+  }
+
+  private static List<List<String>> sentBeside(Target target, Transcript test) {
+    return test.outputsOf(target.id.operator()).map(Transcript.Output::content).toList();
+  }
+
+  /** Empty unless the target is a timer that the fix does not have. */
+  private Optional<MovedTimers> timersOf(Target target) {
+    return Optional.ofNullable(timers.get(List.of(target.part, target.key)))
+        .filter(_ -> target.dropped == Event.Kind.TIMER);
+  }
+
+  /** The fix's timers that may be in the place of the target's. */
+  List<Suspect> movedTo(Target target) {
+    return timersOf(target).stream().flatMap(it -> it.inPlaceOf(target).stream()).map(it -> all.get(it.index())).toList();
+  }
+
+  /** Whether the bundle ends before the timer in its place. */
+  boolean isMovedBeyondTheEnd(Target target) {
+    return timersOf(target).filter(it -> it.isBeyondTheEnd(target)).isPresent();
   }
 
   Suspect at(Target target) {

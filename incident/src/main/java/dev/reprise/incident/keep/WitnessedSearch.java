@@ -77,6 +77,7 @@ record WitnessedSearch(
       throws IOException, CannotVerify {
     SortedMap<Integer, Excerpt.Wanted> wanted = new TreeMap<>();
     suspects.want(suspects.leadingTo(target, whole.all()), wanted);
+    suspects.movedTo(target).forEach(it -> suspects.want(suspects.upTo(it), wanted));
     for (Witnesses.Need need : needs) {
       switch (need.ways().isEmpty()
           ? new Witnesses.AlreadyThere()

@@ -94,6 +94,9 @@ record Witnesses(SuspectEvents suspects, SuspectEvents.Target target, List<Bundl
     Predicate<SuspectEvents.Suspect> meets =
         it -> (it.sendsNew() || !mustBeNew) && it.voices().stream().anyMatch(demand::accepts);
     List<Witness> ways = new ArrayList<>();
+    if (anchor.equals(suspects.at(target)) && suspects.isMovedBeyondTheEnd(target)) {
+      ways.add(new PendingTimer());
+    }
     if (suspects.leadingTo(target, parts).stream().anyMatch(meets)) {
       ways.add(new AlreadyThere());
     }
@@ -111,7 +114,7 @@ record Witnesses(SuspectEvents suspects, SuspectEvents.Target target, List<Bundl
         ways.addAll(recorded(demand, anchor, part));
       }
     }
-    return ways.subList(0, Math.min(ways.size(), MOST_WAYS));
+    return ways.stream().distinct().limit(MOST_WAYS).toList();
   }
 
   /** The anchor's key's last event before it, another key's first, and the key's first after it. */
