@@ -60,11 +60,19 @@ class KeptLinesIT {
     pay(101, 3, false);
     pay(102, 4, false);
     Files.writeString(in, input + other(last));
-    shell.ok("submit", jar, "--name=p", "--in=in=in?follow=true", "--out=out=out", "--parallelism=1", "--set=kind=" + kind);
+    shell.ok(
+        "submit",
+        jar,
+        "--name=p",
+        "--in=in=in?follow=true",
+        "--out=out=out",
+        "--parallelism=1",
+        "--set=kind=" + kind);
     String line = "{\"user\":\"ann\",\"cents\":%d}".formatted(kind.equals("clicks") ? 9 : 4);
     Outputs.await(dir.resolve("out"), kind.equals("clicks") ? 3 : 5);
     shell.ok("stop", "p");
-    String id = shell.ok("find", "p", "--match=" + line, "--json").json().getFirst().get("id").asText();
+    String id =
+        shell.ok("find", "p", "--match=" + line, "--json").json().getFirst().get("id").asText();
     shell.ok("fetch", "p", "--chain", id, "-o", "p.bundle");
 
     assertThat(keep("longer").exitedWith(0).out()).doesNotContain(NOT_REAL);

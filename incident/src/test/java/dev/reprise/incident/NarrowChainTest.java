@@ -75,7 +75,11 @@ class NarrowChainTest {
   void onlyAWideOneJudgesAnotherKeyFunction() throws Exception {
     try (Recording run = record(false, LongStream.of(15, 10, 12))) {
       assertThat(replay(run, Selection.Chain.Width.CHEAP, "keys", "3"))
-          .contains("key: production \"key 0\", replay \"key 1\"", "lacks the events of file that sent its keys nothing", "cannot verify the lines", "--wide");
+          .contains(
+              "key: production \"key 0\", replay \"key 1\"",
+              "lacks the events of file that sent its keys nothing",
+              "cannot verify the lines",
+              "--wide");
       assertThat(replay(run, Selection.Chain.Width.ALL, "keys", "3")).endsWith("\"total\":2}");
     }
   }
@@ -137,7 +141,10 @@ class NarrowChainTest {
     try (Recording run = record(true, lines)) {
       for (String shown : List.of("120", "200")) {
         assertThat(replay(run, Selection.Chain.Width.CHEAP, "shown", shown))
-            .contains("lacks the events of count and file that sent its keys nothing", "cannot verify the lines", "--wide");
+            .contains(
+                "lacks the events of count and file that sent its keys nothing",
+                "cannot verify the lines",
+                "--wide");
       }
       try (Bundle chain = Bundle.open(chain(run, null, Selection.Chain.Width.CHEAP))) {
         assertThat(requireNonNull(chain.contents().chain()).limits())

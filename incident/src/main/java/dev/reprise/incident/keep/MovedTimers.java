@@ -90,7 +90,8 @@ final class MovedTimers {
   boolean hasLine(SuspectEvents.Target target, List<List<String>> sent) {
     if (isBeyondTheEnd(target)) {
       return sent.containsAll(target.wrong())
-          || sent.stream().anyMatch(it -> added.stream().noneMatch(old -> old.outputs.contains(it)));
+          || sent.stream()
+              .anyMatch(it -> added.stream().noneMatch(old -> old.outputs.contains(it)));
     }
     return inPlaceOf(target).stream().allMatch(it -> sent.containsAll(it.outputs));
   }

@@ -118,7 +118,9 @@ final class SuspectEvents implements EventChanges.Listener {
     Bytes key = Bytes.of(event.event().key().toArray());
     List<List<String>> sent = outputs(is);
     if (event.hasState()) {
-      timers.computeIfAbsent(List.of(part, key), _ -> new MovedTimers()).note(all.size(), pair, sent);
+      timers
+          .computeIfAbsent(List.of(part, key), _ -> new MovedTimers())
+          .note(all.size(), pair, sent);
     }
     Set<Voice> voices = Voice.allOf(is);
     // A record that never came is the doing of an operator upstream.
@@ -204,7 +206,9 @@ final class SuspectEvents implements EventChanges.Listener {
    */
   boolean hasRealValues(Target target, Transcript test) {
     List<List<String>> sent = sentBeside(target, test);
-    return timersOf(target).map(it -> it.hasLine(target, sent)).orElse(sent.containsAll(target.right));
+    return timersOf(target)
+        .map(it -> it.hasLine(target, sent))
+        .orElse(sent.containsAll(target.right));
   }
 
   /** Whether a test has those values, and they can't be another timer's. */
@@ -225,7 +229,10 @@ final class SuspectEvents implements EventChanges.Listener {
 
   /** The fix's timers that may be in the place of the target's. */
   List<Suspect> movedTo(Target target) {
-    return timersOf(target).stream().flatMap(it -> it.inPlaceOf(target).stream()).map(it -> all.get(it.index())).toList();
+    return timersOf(target).stream()
+        .flatMap(it -> it.inPlaceOf(target).stream())
+        .map(it -> all.get(it.index()))
+        .toList();
   }
 
   /** Whether the bundle ends before the timer in its place. */

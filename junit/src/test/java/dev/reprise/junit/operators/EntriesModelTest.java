@@ -163,7 +163,8 @@ class EntriesModelTest {
               valueOf(either ? list.own.firstEntry() : list.own.pollFirstEntry()));
       case 11 ->
           got(
-              valueOf(either ? state.get(SORTED).floorEntry(key) : state.get(SORTED).pollLastEntry()),
+              valueOf(
+                  either ? state.get(SORTED).floorEntry(key) : state.get(SORTED).pollLastEntry()),
               valueOf(either ? sorted.own.floorEntry(key) : sorted.own.pollLastEntry()));
       case 12 -> readAll(state, random.nextInt(5));
       case 13 -> {
