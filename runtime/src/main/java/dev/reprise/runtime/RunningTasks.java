@@ -242,7 +242,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   public List<OperatorGauge> gauges() {
     List<OperatorGauge> gauges =
         OperatorGauge.byOperator(
-            runners.stream().filter(TaskRunner::hasOutset).map(TaskRunner::gauge));
+            committedHere().map(TaskRunner::gauge));
     if (!isRehearsal() && gauges.stream().anyMatch(OperatorGauge::behind)) {
       worker.state.noteBehind();
     }
@@ -251,7 +251,12 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   @Override
   public List<TaskWork> work() {
-    return runners.stream().filter(TaskRunner::isPresent).map(TaskRunner::work).toList();
+    return committedHere().filter(TaskRunner::isPresent).map(TaskRunner::work).toList();
+  }
+
+  /** The tasks that the last commit, or the attempt's start, has here. */
+  private Stream<TaskRunner> committedHere() {
+    return runners.stream().filter(it -> it.hasOutset() && !moves.isUncommitted(it.firstEpoch));
   }
 
   /** Call it on a task's thread, which has the pipeline's class loader. */

@@ -190,6 +190,7 @@ final class Shipper {
       return new AtLeastOnceSender(runner.owner.connectors().sink(output, url), port.encoding());
     } catch (IOException | RuntimeException e) {
       discard();
+      closeSinks();
       throw e;
     }
   }
@@ -458,9 +459,14 @@ final class Shipper {
     }
   }
 
+  /** Drops the output that is not yet durable. */
   void discard() {
+    sinks.forEach(sink -> sink.stager.discard());
+  }
+
+  /** Closes the outputs that are sent at once. */
+  void closeSinks() {
     for (Sink sink : sinks) {
-      sink.stager.discard();
       if (sink.sender != null) {
         sink.sender.discard();
       }

@@ -127,6 +127,12 @@ final class SourceRunner extends TaskRunner {
   /** Null until the task is about to leave for another node. */
   private SourceIntake.@Nullable Unsaved unsaved;
 
+  /** What the task may open from on its next node, in place of the commit that moves it there. */
+  private @Nullable Map<String, InputProgress> inputsAtLeaving;
+
+  /** Whether all sources wait for it to look for partitions, having moved. */
+  private boolean unheld;
+
   private volatile boolean hasPartitions;
   private volatile boolean ended;
 
@@ -223,7 +229,10 @@ final class SourceRunner extends TaskRunner {
         new SourceCoordination(
             name, input.order(), inputs, owner.tableWaits(dataflow), source, self.index() == 0);
     Plan plan = owner.assignment.plan();
-    coordination.start(InputProgress.of(plan, inputs, outset.snapshots()));
+    coordination.start(
+        outset.early()
+            ? Objects.requireNonNull(Objects.requireNonNull(moved).inputs())
+            : InputProgress.of(plan, inputs, outset.snapshots()));
     if (bounded && self.operator().partitions().isEmpty()) {
       coordination.partitionEnded(true);
     }
@@ -240,7 +249,9 @@ final class SourceRunner extends TaskRunner {
             && othersAreBounded();
     SourceIntake.Unsaved partitions = moved == null ? null : moved.partitions();
     intake = new SourceIntake(source, self, restored(), partitions, input.idle(), causes());
-    if (!intake.restoredCursors().isEmpty()) {
+    if (outset.early()) {
+      closed.put(firstEpoch - 1, intake.restoredCursors());
+    } else if (!intake.restoredCursors().isEmpty()) {
       source.committed(intake.restoredCursors());
     }
     shareRate();
@@ -252,6 +263,7 @@ final class SourceRunner extends TaskRunner {
       task.hadReached(moved.lastWatermark());
       coordination.takeOver(moved.barriersWanted());
       caughtUpAt = System.nanoTime();
+      unheld = moved.unheld();
     }
     task.askBeforeRefusing(this::committedWatermark);
     boolean read = WatermarkUse.possibleIn(dataflow.definedBy());
@@ -418,7 +430,9 @@ final class SourceRunner extends TaskRunner {
       closed.put(barrier.epoch(), intake.cursors());
       seenFiles.endEpoch();
       coordination.atBarrier(barrier.inputs());
-      unsaved = isLeaving() ? intake.leave() : null;
+      if (isLeaving()) {
+        leave(barrier);
+      }
       var _ = endEpoch(barrier.withoutInputs());
       openEpoch = barrier.epoch() + 1;
       return 0;
@@ -439,6 +453,10 @@ final class SourceRunner extends TaskRunner {
           coordination.caughtUp();
         }
       }
+      if (unheld) {
+        unheld = false;
+        owner.moves.sources.back(self, firstEpoch - 1);
+      }
       held = Objects.requireNonNull(source).holdUp().orElse(null);
       backlog = intake.backlog();
       nextDiscoveryAt = now + DISCOVERY_NANOS;
@@ -448,6 +466,9 @@ final class SourceRunner extends TaskRunner {
       caughtUpAt = now;
       ranOutAt = now;
       readAll = true;
+      return LONGEST_POLL_NANOS;
+    }
+    if (owner.moves.sources.pause(openEpoch)) {
       return LONGEST_POLL_NANOS;
     }
     // An idle task still looks for records, or its consumers would not know that it has woken.
@@ -491,6 +512,21 @@ final class SourceRunner extends TaskRunner {
   }
 
   /**
+   * A coordinator's readers may act on another system as they open, as on a slot, and so are only
+   * ever opened at committed cursors.
+   */
+  private void leave(Barrier barrier) {
+    unsaved = intake.leave();
+    SourceMoves moves = owner.moves.sources;
+    boolean early = moves.allowed && !barrier.holds() && !coordination.hasCoordinator();
+    inputsAtLeaving = early ? barrier.inputs() : null;
+    unheld = moves.allowed && idle() && !holdsTimeWhileAway(barrier.epoch());
+    if (unheld) {
+      moves.away(self, barrier.epoch());
+    }
+  }
+
+  /**
    * Its own partitions have woken already, and a new one may come to it. But the records of an
    * input's only partition are paced only while no other task holds the watermark.
    */
@@ -505,7 +541,9 @@ final class SourceRunner extends TaskRunner {
         Objects.requireNonNull(unsaved),
         task.lastWatermark(),
         idleWatermark.remembered(),
-        coordination.barriersWanted());
+        coordination.barriersWanted(),
+        inputsAtLeaving,
+        unheld);
   }
 
   private void inheritWatermark() {

@@ -5,6 +5,7 @@ import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.ByEpoch;
 import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.SourceNote;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayList;
@@ -28,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A commit so proves that the task has stopped on its old node, and that its new one has heard all
- * of E. Nothing that it does next can overtake anything, though it takes other connections.
+ * of E. Nothing that it does next can overtake anything, though it takes other connections. A
+ * source's task need not wait for that, as {@link SourceMoves} says.
  */
 final class TaskMoves implements Peer {
   /** The seat of each task, and the tasks in this node's. */
   private record Placing(List<Integer> seats, List<Plan.Task> here) {}
+
+  final SourceMoves sources;
 
   private final RunningTasks owner;
   private final Neighbours neighbours;
@@ -54,6 +58,7 @@ final class TaskMoves implements Peer {
     this.owner = owner;
     this.neighbours = neighbours;
     this.placing = new ByEpoch<>(placing(neighbours.places()));
+    this.sources = new SourceMoves(owner, this);
   }
 
   private Placing placing(List<Integer> seats) {
@@ -70,7 +75,16 @@ final class TaskMoves implements Peer {
   }
 
   boolean isHere(int task, long epoch) {
-    return placing.at(epoch).seats.get(task) == neighbours.seat();
+    return seatOf(task, epoch) == neighbours.seat();
+  }
+
+  int seatOf(int task, long epoch) {
+    return placing.at(epoch).seats.get(task);
+  }
+
+  /** The node in a seat, which may be this one. */
+  Peer in(int seat) {
+    return seat == neighbours.seat() ? this : neighbours.in(seat);
   }
 
   /**
@@ -118,9 +132,9 @@ final class TaskMoves implements Peer {
     if (!coming.isEmpty()) {
       var commit = new CompletableFuture<List<TaskSnapshot>>();
       commits.put(epoch, commit);
-      List<CompletableFuture<?>> opened = new ArrayList<>();
+      List<CompletableFuture<?>> opened = new ArrayList<>(List.of(commit));
       for (Plan.Task task : coming) {
-        opened.add(owner.add(task, first, commit.thenCombine(handoverOf(task.id()), this::outset)));
+        opened.add(owner.add(task, first, outsetOf(task, epoch, commit)));
       }
       var _ = allOf(opened).thenRun(() -> owner.report(new Report.TookOver(epoch)));
     }
@@ -134,8 +148,33 @@ final class TaskMoves implements Peer {
     return Objects.requireNonNull(handovers.get(task), "that task is not moving to this node");
   }
 
-  private Outset outset(List<TaskSnapshot> commit, Handover handover) {
-    return new Outset(commit, owner.assignment.plan(), handover.barrier().captureNext(), handover);
+  private CompletableFuture<Outset> outsetOf(
+      Plan.Task task, long epoch, CompletableFuture<List<TaskSnapshot>> commit) {
+    CompletableFuture<Handover> handover = handoverOf(task.id());
+    CompletableFuture<Outset> outset = commit.thenCombine(handover, (at, it) -> outset(at, false, it));
+    if (task.operator().kind() == Plan.Kind.SOURCE) {
+      var _ =
+          sources
+              .arrival(task, epoch)
+              .thenAcceptBoth(
+                  handover,
+                  (at, it) -> {
+                    if (Objects.requireNonNull(it.source()).inputs() != null) {
+                      outset.complete(outset(at, true, it));
+                    }
+                  });
+    }
+    return outset;
+  }
+
+  private Outset outset(List<TaskSnapshot> snapshots, boolean early, Handover handover) {
+    return new Outset(
+        snapshots, early, owner.assignment.plan(), handover.barrier().captureNext(), handover);
+  }
+
+  /** Whether tasks whose first epoch here is this one still count as their last node's. */
+  synchronized boolean isUncommitted(long firstEpoch) {
+    return commits.containsKey(firstEpoch - 1);
   }
 
   /** Sends a task on its way, once it has closed here. */
@@ -182,5 +221,10 @@ final class TaskMoves implements Peer {
   public void handOver(int task, Handover handover) {
     learn(handover.barrier());
     handoverOf(task).complete(handover);
+  }
+
+  @Override
+  public void note(SourceNote note) {
+    sources.take(note);
   }
 }

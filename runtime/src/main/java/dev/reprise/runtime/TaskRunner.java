@@ -41,6 +41,7 @@ import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.ShortRows;
 import dev.reprise.store.manifest.SourceNotes;
+import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Uploads;
@@ -58,6 +59,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,8 +121,14 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
   Outset outset;
 
-  /** What a task that has passed its last barrier here is to hand over, and its last snapshot. */
-  private record Departure(Handover handover, CompletableFuture<?> snapshot) {}
+  /**
+   * What a task that has passed its last barrier here is to hand over.
+   *
+   * @param state completes when the task's state and its input may be closed
+   * @param snapshot completes when its output may be, too
+   */
+  private record Departure(
+      Handover handover, CompletableFuture<?> state, CompletableFuture<?> snapshot) {}
 
   private volatile @Nullable Departure departure;
 
@@ -305,7 +313,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return departure == null && (opened.isDone() || owner.barriersBefore(firstEpoch) == 0);
   }
 
-  /** Whether the last commit, or the attempt's start, has it here. */
+  /** Whether it knows what to open from. */
   final boolean hasOutset() {
     return awaitedOutset.isDone();
   }
@@ -316,18 +324,23 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private void run() {
     Interrupts.strayUntil(owner::closed);
     try {
-      Handover handover = runHere();
-      if (handover != null) {
+      Departure leaving = runHere();
+      if (leaving != null) {
         meter.begin(TaskMeter.Activity.IDLE, System.nanoTime());
-        owner.moves.send(self, handover);
+        owner.moves.send(self, leaving.handover);
+        await(leaving.snapshot);
       }
     } catch (Throwable e) {
       failed(epoch, e);
+    } finally {
+      if (shipper != null) {
+        shipper.discard();
+      }
     }
   }
 
   /** Returns what to hand over, if the task ended by moving. */
-  private @Nullable Handover runHere() {
+  private @Nullable Departure runHere() {
     try {
       Dataflow dataflow = define();
       IgnoredFields.refuseUnlessAllowed(
@@ -342,8 +355,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       loop();
       Departure leaving = departure;
       if (leaving != null) {
-        await(leaving.snapshot); // Closing its state would break that.
-        return leaving.handover;
+        await(leaving.state);
+        return leaving;
       }
     } catch (EventFailed e) {
       crashed(e);
@@ -354,7 +367,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         log.discard();
       }
       if (shipper != null) {
-        shipper.discard();
+        shipper.closeSinks();
       }
       taskEffects.outside.close();
       try (var _ = OwnThreads.closing()) {
@@ -601,6 +614,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     boolean leaves = isLeaving();
     boolean heldTime = leaves && idle() && holdsTimeWhileAway(ended);
     var staged = shipper.endEpoch(barrier, heldTime);
+    if (leaves && task instanceof SourceTask) {
+      owner.moves.sources.left(self, ended);
+    }
     if (log != null) {
       log.append(task.outbox().trailer());
       log.finish();
@@ -625,13 +641,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     Long running = runningMillis();
     String name = self.operator().name();
     CompletableFuture<Optional<LedgerSnapshot>> ledger = snapshotLedger(ended);
-    CompletableFuture<Void> durable =
-        snapshotState(ended)
-            .thenCombine(ledger, (runs, _) -> runs)
-            .thenCombine(
-                staged,
-                (runs, parts) ->
-                    new TaskSnapshot(
+    BiFunction<List<Run>, List<StagedPart>, TaskSnapshot> snapshotOf =
+        (runs, parts) -> new TaskSnapshot(
                         name,
                         self.index(),
                         watermark,
@@ -652,7 +663,20 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                         shortRows,
                         running,
                         heldTime,
-                        notes))
+                        notes);
+    CompletableFuture<List<Run>> state =
+        snapshotState(ended)
+            .thenCombine(
+                ledger,
+                (runs, _) -> {
+                  if (barrier.moves() && task instanceof SourceTask) {
+                    owner.moves.sources.passed(self, barrier, snapshotOf.apply(runs, List.of()));
+                  }
+                  return runs;
+                });
+    CompletableFuture<Void> durable =
+        state
+            .thenCombine(staged, snapshotOf)
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     owner.epochs.passed(ended);
@@ -667,7 +691,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
               shipper.leave(),
               keyedHandover(),
               sourceHandover());
-      departure = new Departure(handover, durable);
+      departure = new Departure(handover, state, durable);
       return false;
     }
     epoch = ended + 1;

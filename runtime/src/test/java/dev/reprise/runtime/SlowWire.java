@@ -4,6 +4,7 @@ import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.SourceNote;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.util.Random;
@@ -75,5 +76,10 @@ final class SlowWire implements Peer {
   @Override
   public void handOver(int task, Handover handover) {
     add(node -> node.handOver(task, Json.parse(Json.bytes(handover), Handover.class)));
+  }
+
+  @Override
+  public void note(SourceNote note) {
+    add(node -> node.note(Json.parse(Json.bytes(note), SourceNote.class)));
   }
 }

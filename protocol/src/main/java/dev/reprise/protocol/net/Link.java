@@ -6,6 +6,7 @@ import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.SourceNote;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -306,7 +307,7 @@ final class Link {
     }
   }
 
-  private record Handing(int task, Handover handover) implements Frame {
+  private record OfAMove(Consumer<Peer> frame) implements Frame {
     @Override
     public int bytes() {
       return 0;
@@ -314,7 +315,7 @@ final class Link {
 
     @Override
     public void writeTo(Peer packet) {
-      packet.handOver(task, handover);
+      frame.accept(packet);
     }
   }
 
@@ -359,7 +360,14 @@ final class Link {
 
     @Override
     public void handOver(int task, Handover handover) {
-      add(new Handing(task, handover));
+      add(new OfAMove(packet -> packet.handOver(task, handover)));
+      flushSoon();
+    }
+
+    @Override
+    public void note(SourceNote note) {
+      add(new OfAMove(packet -> packet.note(note)));
+      flushSoon();
     }
 
     private void add(Frame frame) {

@@ -19,6 +19,7 @@ package dev.reprise.protocol.net;
  * POSITIONS| 10 | as ReadingPositions draws them |       of the next batch; from feature level 7
  * PLACES   | 11 | count | that many seats |              of the next barrier; from feature level 7
  * HANDOVER | 12 | task | payload length |                in JSON; from feature level 7
+ * SOURCE   | 13 | payload length |                       a note in JSON; from feature level 8
  * PROOF    | 64 | payload length |                       of the cluster's secret, once that has changed
  * </pre>
  *
@@ -43,6 +44,7 @@ final class PacketFormat {
   static final int POSITIONS = 10;
   static final int PLACES = 11;
   static final int HANDOVER = 12;
+  static final int SOURCE = 13;
   static final int PROOF = 64;
 
   static final int MAX_HEADERS_BYTES = 1 << 20;

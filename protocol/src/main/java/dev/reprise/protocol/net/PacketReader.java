@@ -11,6 +11,7 @@ import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.SourceNote;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.Json;
 import io.netty.buffer.ByteBuf;
@@ -157,7 +158,14 @@ final class PacketReader extends ByteToMessageDecoder {
       case PacketFormat.HANDOVER -> {
         Peer tasks = attempt();
         int task = readInt();
-        unfinished = new Unfinished(readPayloadLength(), it -> tasks.handOver(task, handover(it)));
+        unfinished =
+            new Unfinished(
+                readPayloadLength(), it -> tasks.handOver(task, parse(it, Handover.class)));
+      }
+      case PacketFormat.SOURCE -> {
+        Peer tasks = attempt();
+        unfinished =
+            new Unfinished(readPayloadLength(), it -> tasks.note(parse(it, SourceNote.class)));
       }
       default -> throw new Malformed("unknown frame type " + type);
     }
@@ -170,11 +178,11 @@ final class PacketReader extends ByteToMessageDecoder {
     return attempt;
   }
 
-  private static Handover handover(byte[] json) {
+  private static <T> T parse(byte[] json, Class<T> type) {
     try {
-      return Json.parse(json, Handover.class);
+      return Json.parse(json, type);
     } catch (IOException e) {
-      throw new Malformed("a task's handover can't be read: " + e.getMessage());
+      throw new Malformed("word of a task's move can't be read: " + e.getMessage());
     }
   }
 

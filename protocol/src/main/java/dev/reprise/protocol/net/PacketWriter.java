@@ -9,6 +9,7 @@ import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.SourceNote;
 import dev.reprise.runtime.exchange.Standing;
 import dev.reprise.store.Json;
 import io.netty.buffer.ByteBuf;
@@ -121,6 +122,12 @@ final class PacketWriter implements Peer {
     headers.writeByte(PacketFormat.HANDOVER);
     headers.writeVarint(task);
     writePayload(Bytes.of(Json.bytes(handover)));
+  }
+
+  @Override
+  public void note(SourceNote note) {
+    headers.writeByte(PacketFormat.SOURCE);
+    writePayload(Bytes.of(Json.bytes(note)));
   }
 
   boolean isEmpty() {

@@ -1,9 +1,11 @@
 package dev.reprise.runtime.exchange;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.effects.UserMetrics;
 import dev.reprise.engine.task.IdleWatermark;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +37,14 @@ public record Handover(
    * How a source's partitions stand in time.
    *
    * @param barriersWanted how many of the next barriers it is to ask for
+   * @param inputs what its last barrier told it, or null if it must open from that one's commit
+   * @param unheld whether nothing holds event time back for it, so that all sources wait for it
    */
   public record OfSource(
       SourceIntake.Unsaved partitions,
       long lastWatermark,
       IdleWatermark.Remembered onceIdle,
-      int barriersWanted) {}
+      int barriersWanted,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, InputProgress> inputs,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unheld) {}
 }

@@ -38,6 +38,9 @@ public interface Peer {
 
         @Override
         public void handOver(int task, Handover handover) {}
+
+        @Override
+        public void note(SourceNote note) {}
       };
 
   /** Queues a batch for a channel of a task. Credit bounds what is queued. */
@@ -55,6 +58,11 @@ public interface Peer {
 
   /** Gives the node what a task that is moving there knows beyond its snapshot. */
   default void handOver(int task, Handover handover) {
+    throw new UnsupportedOperationException("no task can move here");
+  }
+
+  /** Tells the node how far a source's move has got. */
+  default void note(SourceNote note) {
     throw new UnsupportedOperationException("no task can move here");
   }
 }

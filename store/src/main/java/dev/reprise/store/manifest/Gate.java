@@ -30,6 +30,8 @@ public enum Gate {
   MOVES(7),
   /** A consumer tells its senders how much of its time its records take. */
   OWN_TIME(8),
+  /** A source's task that moves reads on before the commit, by notes between the nodes. */
+  EARLY_SOURCES(8),
   /** Batches and rotated logs each have their own declaration. */
   DECLARED_FEEDS(7),
   /** A pipeline may use {@code sendTo}. */
