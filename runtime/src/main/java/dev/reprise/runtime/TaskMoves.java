@@ -144,7 +144,7 @@ final class TaskMoves implements Peer {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 
-  private synchronized CompletableFuture<Handover> handoverOf(int task) {
+  synchronized CompletableFuture<Handover> handoverOf(int task) {
     return Objects.requireNonNull(handovers.get(task), "that task is not moving to this node");
   }
 

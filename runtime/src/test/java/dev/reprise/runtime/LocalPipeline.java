@@ -144,6 +144,11 @@ final class LocalPipeline implements AutoCloseable {
     recordings.clear();
   }
 
+  /** The open one. */
+  long epoch() {
+    return epoch;
+  }
+
   void inject() {
     deployment.inject(
         new Barrier(

@@ -15,6 +15,7 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import dev.reprise.fixtures.Await;
+import dev.reprise.runtime.exchange.SourceNote;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,6 +36,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 
 /** What a task knows outside its snapshot goes with it, and its absence makes no record late. */
 @Tag("slow")
@@ -60,6 +65,9 @@ class MovesTest {
   private static final String OF_THE_THIRD_TASK = "e";
 
   private static final Set<String> OPEN = ConcurrentHashMap.newKeySet();
+
+  /** The furthest offset in each partition that a source has been told is committed. */
+  private static final Map<String, Long> RELEASED = new ConcurrentHashMap<>();
 
   /** {@code taps://} has two partitions, each of which only one instance may have open. */
   public static final class Taps implements Connector {
@@ -88,6 +96,11 @@ class MovesTest {
           return List.of(
               new Partition("a", Cursor.START, Long.MAX_VALUE),
               new Partition("b", Cursor.START, Long.MAX_VALUE));
+        }
+
+        @Override
+        public void committed(Map<String, Cursor> cursors) {
+          cursors.forEach((name, at) -> RELEASED.merge(name, at.offset(), Math::max));
         }
 
         @Override
@@ -138,6 +151,7 @@ class MovesTest {
   @BeforeEach
   void start() throws Exception {
     TIMES.values().forEach(List::clear);
+    RELEASED.clear();
     run = new LocalPipeline(COUNTS, "taps://?idle=60s").moving(1);
     run.worker.clock = millis::get;
     run.start(2).moves().choice = UnaryOperator.identity();
@@ -210,6 +224,7 @@ class MovesTest {
   @Test
   void aRecordThatComesToAnIdlePartitionWhileItsTaskIsAwayIsNotLate() throws Exception {
     pass(65);
+    keepSourcesAwayUntilTheCommit();
     run.moves().beforeTakeOver =
         () -> {
           TIMES.get("b").add(150L);
@@ -235,6 +250,7 @@ class MovesTest {
     run = new LocalPipeline(COUNTS, in + "?follow=true&copies=new").moving(1).start(3);
     run.moves().choice = UnaryOperator.identity();
     run.until("both", () -> watermark() == 99);
+    keepSourcesAwayUntilTheCommit();
     run.moves().beforeTakeOver =
         () -> {
           append(in.resolve(OF_THE_THIRD_TASK), 150);
@@ -248,6 +264,122 @@ class MovesTest {
     run.until("the last record", () -> watermark() >= 149 && run.gauge().events() == 7);
     run.commit();
     assertThat(run.late).isZero();
+  }
+
+  @Test
+  void norIsOneInTheSecondFileOfAnInputThatHadOnlyOne(@TempDir Path in) throws Exception {
+    run.close();
+    Files.write(in.resolve("a"), List.of("100"));
+    run = new LocalPipeline(COUNTS, in + "?follow=true&copies=new").moving(1).start(3);
+    run.moves().choice = UnaryOperator.identity();
+    run.until("the first", () -> watermark() == 99);
+    keepSourcesAwayUntilTheCommit();
+    RunningTasks first = run.moves().node(0);
+    long next = run.epoch() + 1;
+    run.moves().beforeTakeOver =
+        () -> {
+          append(in.resolve(OF_THE_THIRD_TASK), 150);
+          append(in.resolve("a"), 200);
+          eventually(() -> first.moves.sources.pause(next) || run.gauge().watermark() == 199);
+        };
+    move(2);
+    run.moves().beforeTakeOver = () -> {};
+    run.until("all three", () -> run.gauges().getLast().events() >= 3);
+    run.commit();
+    assertThat(run.late).isZero();
+  }
+
+  private void keepSourcesAwayUntilTheCommit() {
+    run.moves().loses = note -> note.kind() == SourceNote.Kind.PASSED;
+  }
+
+  @Test
+  void aSourceReadsOnBeforeItsMoveCommitsAndIsToldOfThatOnlyAfterwards() throws Exception {
+    run.moves().beforeTakeOver =
+        () -> {
+          TIMES.get("b").add(2L);
+          eventually(() -> run.gauges().getLast().events() == 3);
+          assertThat(RELEASED).doesNotContainKey("b");
+          assertThat(run.gauge().tasks()).isEqualTo(2);
+        };
+    move(1);
+    run.announceCommit();
+    run.until("word of the commit", () -> RELEASED.containsKey("b"));
+    assertThat(RELEASED).containsEntry("b", 1L);
+  }
+
+  @Test
+  void butNotUntilItsBarrierHasReachedEachNodeOfItsConsumers() throws Exception {
+    var stall = new CompletableFuture<>();
+    MovingTasks nodes = run.moves();
+    nodes.wire(1, 0).stall = stall;
+    List<SourceNote> arrived = new CopyOnWriteArrayList<>();
+    nodes.loses = note -> !arrived.add(note);
+    nodes.choice = _ -> List.of(0, 2, 0, 1);
+    run.inject();
+    run.until("both snapshots, and one node's word", () -> arrived.size() == 3);
+    run.until("the barrier", () -> !nodes.node(2).moves.tasksIn(run.epoch()).isEmpty());
+    run.until("the handover", () -> nodes.node(2).moves.handoverOf(1).isDone());
+    run.until("their delivery", () -> nodes.wire(1, 2).isEmpty() && nodes.wire(0, 2).isEmpty());
+    TaskRunner coming = nodes.node(2).runners().getFirst();
+    assertThat(coming.hasOutset()).isFalse();
+
+    nodes.beforeTakeOver = () -> eventually(coming::hasOutset);
+    stall.complete(null);
+    run.await(Report.Checkpointed.class);
+  }
+
+  /** With no kind, it is the commit that fails, once the task has read on. */
+  @ParameterizedTest
+  @NullSource
+  @EnumSource(names = {"LEFT", "HEARD", "PASSED"})
+  void aFailureAtAnyStepOfASourcesMoveLosesNothing(SourceNote.Kind cutAt) throws Exception {
+    run.commit();
+    TIMES.get("b").add(2L);
+    run.until("its record", () -> run.gauge().events() == 3);
+    MovingTasks nodes = run.moves();
+    nodes.loses =
+        note -> {
+          if (note.kind() == cutAt) {
+            throw new IllegalStateException("it was cut");
+          }
+          return false;
+        };
+    nodes.beforeTakeOver =
+        () -> {
+          if (cutAt == null) {
+            TIMES.get("b").add(3L);
+            eventually(() -> run.gauges().getLast().events() == 4);
+          }
+          throw new IllegalStateException("the commit failed");
+        };
+    nodes.choice = places -> List.of(1, 0, places.get(2), places.get(3));
+    run.inject();
+    run.await(Report.Failed.class);
+    nodes.close();
+    Await.eventually("its end", () -> OPEN.isEmpty() && nodes.node(0).stopped().isDone() && nodes.node(1).stopped().isDone());
+    assertThat(RELEASED.get("b")).isOne();
+
+    long early = TIMES.get("b").size();
+    TIMES.values().forEach(it -> it.add(1_000L));
+    run.start(2).moves().choice = UnaryOperator.identity();
+    run.until("the rest", () -> watermark() == 999);
+    run.until(
+        "every count",
+        () -> {
+          run.commit();
+          return run.committed.getOrDefault("out", List.of()).size() == early + 1;
+        });
+    assertThat(run.committed.get("out")).containsOnly("1");
+    assertThat(run.late).isZero();
+  }
+
+  private static void eventually(Await.Condition<RuntimeException> condition) {
+    try {
+      Await.eventually("the tasks", condition);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private static void append(Path file, long time) {

@@ -6,6 +6,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.host.Thrown;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.exchange.SourceNote;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -83,7 +85,7 @@ public final class MovingTasks implements Deployment {
           other,
           _ ->
               new SlowWire(
-                  () -> stays.get(other).peer(), random.nextLong(), MovingTasks.this::fail));
+                  () -> stays.get(other).peer(), random.nextLong(), it -> loses.test(it), MovingTasks.this::fail));
     }
 
     Peer peer() {
@@ -120,6 +122,9 @@ public final class MovingTasks implements Deployment {
 
   /** Runs on the leader's thread once an epoch has committed, before moved tasks are told. */
   public volatile Runnable beforeTakeOver = () -> {};
+
+  /** Says which notes the wires drop. If it throws, that wire is cut, and the attempt fails. */
+  volatile Predicate<SourceNote> loses = _ -> false;
 
   private final Assignment whole;
   private final Supplier<Supplier<PipelineDefinition>> code;
@@ -311,6 +316,14 @@ public final class MovingTasks implements Deployment {
     return present().stream()
         .flatMap(it -> it.tasks.runners().stream())
         .filter(TaskRunner::isPresent);
+  }
+
+  SlowWire wire(int from, int to) {
+    return (SlowWire) stays.get(from).in(to);
+  }
+
+  RunningTasks node(int seat) {
+    return stays.get(seat).tasks;
   }
 
   /** Whether nothing is on its way to any node. */

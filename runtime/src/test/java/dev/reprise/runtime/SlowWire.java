@@ -9,9 +9,12 @@ import dev.reprise.store.Json;
 import java.io.IOException;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One way between two nodes. It keeps its order, now and then stalls, and drops all once cut. */
@@ -23,14 +26,20 @@ final class SlowWire implements Peer {
   private final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
   private final AtomicInteger underWay = new AtomicInteger();
   private final Thread carrier;
+  private final Predicate<SourceNote> loses;
 
-  SlowWire(Supplier<Peer> to, long seed, Consumer<Throwable> onFailure) {
+  /** Nothing passes until it is done. */
+  volatile CompletableFuture<?> stall = CompletableFuture.completedFuture(null);
+
+  SlowWire(Supplier<Peer> to, long seed, Predicate<SourceNote> loses, Consumer<Throwable> onFailure) {
+    this.loses = loses;
     var random = new Random(seed);
     carrier =
         Thread.startVirtualThread(() -> {
           try {
             while (true) {
               Frame next = frames.take();
+              stall.get();
               if (random.nextInt(40) == 0) {
                 Thread.sleep(random.nextInt(10));
               }
@@ -39,7 +48,7 @@ final class SlowWire implements Peer {
             }
           } catch (InterruptedException _) {
             // It has been cut.
-          } catch (IOException | RuntimeException e) {
+          } catch (IOException | ExecutionException | RuntimeException e) {
             onFailure.accept(e);
           }
         });
@@ -80,6 +89,10 @@ final class SlowWire implements Peer {
 
   @Override
   public void note(SourceNote note) {
-    add(node -> node.note(Json.parse(Json.bytes(note), SourceNote.class)));
+    add(node -> {
+      if (!loses.test(note)) {
+        node.note(Json.parse(Json.bytes(note), SourceNote.class));
+      }
+    });
   }
 }

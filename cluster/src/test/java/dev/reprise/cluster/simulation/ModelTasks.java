@@ -26,6 +26,7 @@ import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.CoordinatorState;
 import dev.reprise.store.manifest.EventAhead;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Layout.Kind;
 import dev.reprise.store.manifest.Plan;
@@ -56,7 +57,8 @@ import java.util.stream.Stream;
  * Stands in for the engine on one node. A source reads one line a millisecond from each partition,
  * and stages the range that it read as its output. A keyed task adds a run each epoch, and now and
  * then compacts them into one that a later snapshot names first. Most of what a barrier writes goes
- * in packs. A task that moves here opens from its snapshot, and until then no barrier passes.
+ * in packs. A task that moves here opens from its snapshot, and until then no barrier passes. A
+ * source may do so before the commit, once every node has passed the barrier and can say so.
  */
 final class ModelTasks implements NodeShare {
   static final int PARTITIONS = 4;
@@ -136,6 +138,12 @@ final class ModelTasks implements NodeShare {
   private Set<Integer> arriving = Set.of();
 
   private boolean opening;
+
+  /** The sources among them that have opened before the commit. */
+  private Set<Integer> early = Set.of();
+
+  /** Its tasks' snapshots at the last barrier that it passed. */
+  private List<TaskSnapshot> passed = List.of();
 
   /** Counts the changes of its tasks, after each of which it says again that they are drained. */
   private int reseatings;
@@ -369,7 +377,8 @@ final class ModelTasks implements NodeShare {
         time.between(1, 30),
         () -> {
           ledger.takingOver(node.member, assignment, ended, arriving, snapshots);
-          open(arriving, snapshots);
+          open(arriving.stream().filter(it -> !early.contains(it)).collect(Collectors.toSet()), snapshots);
+          early = Set.of();
           fetchRuns();
           if (node.world.input != null) {
             arriving.forEach(id -> node.world.input.moved(assignment.attempt(), id, node.member));
@@ -379,6 +388,30 @@ final class ModelTasks implements NodeShare {
           reports.accept(new Report.TookOver(ended));
           reportOnceDrained();
         });
+  }
+
+  private void openSourcesEarly(long ended, Set<Integer> seats) {
+    if (opening || arriving.isEmpty() || epoch != ended + 1) {
+      return;
+    }
+    List<ModelTasks> peers =
+        seats.stream().map(it -> ledger.owners.tasksIn(assignment.attempt(), it)).toList();
+    List<TaskSnapshot> snapshots = peers.stream().flatMap(it -> it.passed.stream()).toList();
+    if (snapshots.size() != assignment.plan().tasks().size() || !peers.stream()
+        .allMatch(it ->
+            it.epoch > ended && !it.closed && !it.node.dead() && node.world.network.joined(it.node.member, node.member))) {
+      later(5, () -> openSourcesEarly(ended, seats));
+      return;
+    }
+    early =
+        arriving.stream()
+            .filter(it -> isSource(assignment.plan().tasks().get(it)))
+            .collect(Collectors.toSet());
+    open(early, snapshots);
+    if (!early.isEmpty() && ledger.history().lastEpoch() < ended) {
+      time.note("sources", early, "open on", node.member.id(), "before the commit of", ended);
+      node.world.onEarlySource.run();
+    }
   }
 
   private void reseat(List<Integer> next) {
@@ -473,6 +506,7 @@ final class ModelTasks implements NodeShare {
     owedResults = !node.world.inputPaused;
     List<TaskSnapshot> snapshots = tasks.stream().map(task -> snapshot(task, checkpoint)).toList();
     tasks.forEach(task -> ledger.owners.ran(assignment.attempt(), epoch, task, node.member));
+    ledger.owners.passing(assignment.attempt(), barrier, places);
     checkpoint.state.send(checkpoint.uploads);
     checkpoint.output.send(checkpoint.uploads);
     PublishedFile.of(snapshots).stream()
@@ -480,8 +514,12 @@ final class ModelTasks implements NodeShare {
         .forEach(file -> copyEarly(file, checkpoint));
     record(barrier.epoch());
     relay(barrier);
+    passed = snapshots;
     if (barrier.moves()) {
       reseat(barrier.places());
+      if (Gate.EARLY_SOURCES.isOpenAt(assignment.level()) && !barrier.holds()) {
+        later(1, () -> openSourcesEarly(barrier.epoch(), ledger.owners.seatsAt(assignment.attempt(), barrier)));
+      }
     }
     checkpoint.uploads.whenDone(() -> {
       reports.accept(new Report.Checkpointed(barrier.epoch(), snapshots));
@@ -710,7 +748,7 @@ final class ModelTasks implements NodeShare {
 
   private StoredObject upload(String name, byte[] content, Group group) {
     group.outstanding++;
-    node.after(time.between(1, 40) + node.illness.uploadMillis(), () -> land(name, content, group));
+    node.after(time.between(1, 40) + node.illness.uploadMillis() + node.uploadDelayMillis, () -> land(name, content, group));
     return Checked.describe(name, ByteBuffer.wrap(content));
   }
 

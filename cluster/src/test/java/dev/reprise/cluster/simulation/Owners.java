@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Which node truly ran each of a pipeline's tasks in each epoch, against what its manifest says.
@@ -24,6 +26,7 @@ final class Owners {
 
   private final Map<Turn, Member> runners = new HashMap<>();
   private final Map<List<Long>, Barrier> barriers = new HashMap<>();
+  private final Map<List<Long>, Set<Integer>> seats = new HashMap<>();
   private final Map<Seat, ModelTasks> seated = new HashMap<>();
 
   /** Notes that a node has run a task to the end of an epoch. */
@@ -40,6 +43,17 @@ final class Owners {
         barriers.computeIfAbsent(List.of(attempt, barrier.epoch()), _ -> barrier).equals(barrier),
         "all nodes get the same barrier",
         barrier);
+  }
+
+  /** Notes the seats that a node knows to have had tasks up to a barrier. A guest knows none. */
+  void passing(long attempt, Barrier barrier, List<Integer> before) {
+    seatsAt(attempt, barrier).addAll(before);
+  }
+
+  /** The seats that have tasks on either side of a barrier, as far as that has been noted. */
+  Set<Integer> seatsAt(long attempt, Barrier barrier) {
+    return seats.computeIfAbsent(
+        List.of(attempt, barrier.epoch()), _ -> new TreeSet<>(barrier.places()));
   }
 
   void deployed(long attempt, int seat, ModelTasks tasks) {

@@ -40,6 +40,9 @@ final class SimulatedNode extends Host implements Environment {
   /** How much longer than usual a barrier takes to pass this node's tasks. */
   long barrierDelayMillis;
 
+  /** How much longer than usual its tasks' uploads take. */
+  long uploadDelayMillis;
+
   /** How long compiling ahead takes, and how many results of that the node is holding. */
   long compileMillis = 300;
 

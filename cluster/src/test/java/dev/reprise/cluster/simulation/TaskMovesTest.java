@@ -51,7 +51,10 @@ class TaskMovesTest {
     HAND_OVER(it -> it instanceof ControlMessage.Steer steer && steer.handingOver()),
     RESIGN(it -> it instanceof ControlMessage.Heartbeat beat && !beat.deposed().isEmpty()),
     APPOINT(it -> it instanceof ControlMessage.Orders orders && !orders.lead().isEmpty()),
-    LEAD(it -> it instanceof ControlMessage.Steer steer && steer.handovers() > 0);
+    LEAD(it -> it instanceof ControlMessage.Steer steer && steer.handovers() > 0),
+
+    /** It comes between the barrier and the commit, and the leader has no part in it. */
+    EARLY_SOURCE(_ -> false);
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a lambda with no state.
     final Predicate<ControlMessage> begins;
@@ -143,12 +146,20 @@ class TaskMovesTest {
             }
             return false;
           };
+      world.onEarlySource =
+          () -> {
+            if (step == Step.EARLY_SOURCE && !struck) {
+              strike.run();
+            }
+          };
+      // A commit that is slow leaves time for that.
+      world.nodes.forEach(it -> it.uploadDelayMillis = step == Step.EARLY_SOURCE ? 500 : 0);
       drain(drainedAt(step));
       rig.timeUntil(() -> struck);
     }
 
     SimulatedNode drainedAt(Step step) {
-      return step.compareTo(Step.HAND_OVER) < 0 ? oldOwner : leader;
+      return step.compareTo(Step.HAND_OVER) < 0 || step == Step.EARLY_SOURCE ? oldOwner : leader;
     }
 
     void strike(Blow blow, Victim victim) {
@@ -212,7 +223,7 @@ class TaskMovesTest {
 
   /** The leader counts reports, so the loss of one of those is a failure. */
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "COMMIT")
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"COMMIT", "EARLY_SOURCE"})
   void onlyALostReportCostsARestart(Step step) {
     for (long seed = 1; seed <= 3; seed++) {
       var stage = new Stage(seed, INPUT_MILLIS);
@@ -238,6 +249,23 @@ class TaskMovesTest {
 
       assertThat(stage.history().attempt()).as(stage.rig.time::story).isEqualTo(1);
       assertThat(stage.works(stage.oldOwner)).isFalse();
+    }
+  }
+
+  /** The ledger checks that each line comes once. */
+  @Test
+  void whatASourceReadsBeforeACommitThatFailsIsReadAgain() {
+    for (long seed = 1; seed <= 5; seed++) {
+      var stage = new Stage(seed, INPUT_MILLIS);
+      stage.moveUntil(Step.EARLY_SOURCE, false, () -> stage.world.shared.down = true);
+      stage.rig.time.run(2_000);
+      assertThat(stage.history().moves()).isNull();
+      stage.bystander.tasks.crash();
+      stage.world.kill(stage.leader, false);
+      stage.world.shared.down = false;
+      stage.finish();
+
+      assertThat(stage.history().attempt()).isGreaterThan(1);
     }
   }
 

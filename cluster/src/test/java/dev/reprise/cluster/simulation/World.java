@@ -155,6 +155,9 @@ final class World {
   /** Sees each message that a node sends, which is lost if it returns true. */
   Predicate<Sent> intercepts = _ -> false;
 
+  /** Runs as a source that moves opens before the commit. */
+  Runnable onEarlySource = () -> {};
+
   boolean everFull;
   long storeCalls;
   long folderCalls;
