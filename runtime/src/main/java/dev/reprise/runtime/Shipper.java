@@ -407,7 +407,8 @@ final class Shipper {
 
   /** Closes its outlets after the barrier at which the task leaves the node. */
   List<Outlet.Said> leave() {
-    return outlets.stream().map(Outlet::leave).toList();
+    boolean early = task instanceof SourceTask && runner.owner.moves.sources.allowed;
+    return outlets.stream().map(Outlet::leave).map(it -> early ? it : it.withoutRoom()).toList();
   }
 
   long longestLingerNanos() {

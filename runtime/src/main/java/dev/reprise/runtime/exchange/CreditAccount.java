@@ -85,6 +85,21 @@ final class CreditAccount {
     }
   }
 
+  /** The part of that room which one of so many producers has earned. */
+  long roomOfOne(int producers) {
+    try (var _ = lock.hold()) {
+      return QUEUES_WHILE_AWAY * queueBytes() / producers;
+    }
+  }
+
+  /** Adds the room that a producer which moves here had earned, for a consumer that moves too. */
+  void addRoom(long epoch, long bytes) {
+    try (var _ = lock.hold()) {
+      roomToMove = bytes + (movedIn == epoch ? roomToMove : 0);
+      movedIn = epoch;
+    }
+  }
+
   /** Says that this node, which had no producers, has some from this epoch on. */
   void reopen(long epoch) {
     try (var _ = lock.hold()) {

@@ -1,7 +1,9 @@
 package dev.reprise.runtime.exchange;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One producer's end of a shuffle. Its public methods belong to the producer's thread. */
@@ -11,8 +13,22 @@ public final class Outlet {
    */
   private static final int MOST_OVERDRAFT_BYTES = 2 << 20;
 
-  /** What a producer has told its consumers, and last heard from them. */
-  public record Said(long watermark, long idleness, List<Integer> woken, long consumersWatermark) {}
+  /**
+   * What a producer has told its consumers, and last heard from them.
+   *
+   * @param room by consumer that moves with it, the bytes that it may leave waiting for that one
+   */
+  public record Said(
+      long watermark,
+      long idleness,
+      List<Integer> woken,
+      long consumersWatermark,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> room) {
+    /** For a producer that opens no sooner than those consumers. */
+    public Said withoutRoom() {
+      return new Said(watermark, idleness, woken, consumersWatermark, null);
+    }
+  }
 
   private final SendingEnd end;
   private final int producer;
@@ -166,7 +182,7 @@ public final class Outlet {
   public Said leave() {
     end.close(this);
     return new Said(
-        saidWatermark, saidIdleness, woken.stream().boxed().toList(), consumersWatermark());
+        saidWatermark, saidIdleness, woken.stream().boxed().toList(), consumersWatermark(), end.roomOfOne);
   }
 
   /** Goes on from the outlet that the producer had on another node. */
@@ -176,6 +192,9 @@ public final class Outlet {
     spoken = true;
     said.woken.forEach(woken::set);
     var _ = end.raiseConsumersWatermark(said.consumersWatermark);
+    if (said.room != null) {
+      said.room.forEach((consumer, bytes) -> end.accounts.get(consumer).addRoom(epoch, bytes));
+    }
   }
 
   /**

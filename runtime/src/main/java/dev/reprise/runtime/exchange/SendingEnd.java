@@ -2,6 +2,7 @@ package dev.reprise.runtime.exchange;
 
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,9 @@ final class SendingEnd {
 
   /** By consumer. */
   final List<CreditAccount> accounts = new ArrayList<>();
+
+  /** By consumer that moved at the last move, what one producer here may leave waiting for it. */
+  volatile Map<Integer, Long> roomOfOne = Map.of();
 
   private final Peer here;
   private final ByEpoch<Destinations> destinations;
@@ -101,6 +105,7 @@ final class SendingEnd {
   void place(long epoch, IntFunction<Peer> nodeOf, ToLongFunction<Peer> roomOn) {
     Destinations before = destinations.newest();
     Destinations after = destinations(nodeOf);
+    Map<Integer, Long> rooms = new HashMap<>();
     for (int consumer = 0; consumer < accounts.size(); consumer++) {
       Peer node = after.ofConsumer.get(consumer);
       if (before.producers == 0) {
@@ -108,8 +113,11 @@ final class SendingEnd {
       } else if (!node.equals(before.ofConsumer.get(consumer))) {
         long share = roomOn.applyAsLong(node) * after.producers / shuffle.channels();
         accounts.get(consumer).consumerMoves(epoch, share);
+        long earned = accounts.get(consumer).roomOfOne(before.producers);
+        rooms.put(consumer, Math.min(earned, roomOn.applyAsLong(node) / shuffle.channels()));
       }
     }
+    roomOfOne = rooms;
     if (after.producers > 0) {
       setTerms(after);
     }
