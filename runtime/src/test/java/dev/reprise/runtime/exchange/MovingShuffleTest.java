@@ -64,6 +64,35 @@ class MovingShuffleTest {
   }
 
   @Test
+  void soDoesOneThatMovesWithItToANodeThatHadNone() {
+    long[] nanos = {0};
+    DriverClock clock = () -> nanos[0] / 1_000_000;
+    Plan plan = plan(1);
+    var old = new NodeShuffles(plan, _ -> true, null, 8, Caution.NONE, clock, (_, _) -> {});
+    Inbox inbox = old.inbox(plan.tasks().getLast(), 0, 0, () -> {});
+    Outlet leaving = old.outlets(plan.tasks().getFirst(), 0, () -> {}).getFirst();
+    for (int millis = 0; millis < 2_000; millis++) {
+      nanos[0] += 1_000_000;
+      leaving.send(0, new Batch(new byte[1_000], 1, null));
+      while (inbox.poll() != null) {}
+    }
+    var guest =
+        new NodeShuffles(plan, _ -> false, _ -> Peer.NOWHERE, 8, Caution.NONE, clock, (_, _) -> {});
+    var _ = old.place(1, task -> task == 1, _ -> Peer.NOWHERE);
+    var _ = guest.place(1, task -> task == 0, _ -> Peer.NOWHERE);
+    leaving.say(1, 1, Idleness.AWAKE, new Barrier(0, Set.of()).moving(List.of(1, 0, 2)));
+    Outlet outlet = guest.outlets(plan.tasks().getFirst(), 1, () -> {}).getFirst();
+    outlet.takeOver(leaving.leave());
+
+    int millis = 0;
+    for (; !outlet.isBlocked() && millis < 60_000; millis++) {
+      nanos[0] += 1_000_000;
+      outlet.send(0, new Batch(new byte[1_000], 1, null));
+    }
+    assertThat(millis).isBetween(2_000, 4_000);
+  }
+
+  @Test
   void aPauseThatANodeMissedTheEndOfLastsOnlyUntilTheNextBarrier() {
     Plan plan = plan(1);
     var node = new NodeShuffles(plan, _ -> true, null, 7, Caution.NONE, () -> 0, (_, _) -> {});
