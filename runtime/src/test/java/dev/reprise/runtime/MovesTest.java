@@ -335,6 +335,8 @@ class MovesTest {
   @EnumSource(names = {"LEFT", "HEARD", "PASSED"})
   void aFailureAtAnyStepOfASourcesMoveLosesNothing(SourceNote.Kind cutAt) throws Exception {
     run.commit();
+    run.announceCommit();
+    run.until("word of the commit", () -> RELEASED.containsKey("b"));
     TIMES.get("b").add(2L);
     run.until("its record", () -> run.gauge().events() == 3);
     MovingTasks nodes = run.moves();
