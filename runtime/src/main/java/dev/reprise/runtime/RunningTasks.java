@@ -240,9 +240,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   @Override
   public List<OperatorGauge> gauges() {
-    List<OperatorGauge> gauges =
-        OperatorGauge.byOperator(
-            committedHere().map(TaskRunner::gauge));
+    List<OperatorGauge> gauges = OperatorGauge.byOperator(committedHere().map(TaskRunner::gauge));
     if (!isRehearsal() && gauges.stream().anyMatch(OperatorGauge::behind)) {
       worker.state.noteBehind();
     }

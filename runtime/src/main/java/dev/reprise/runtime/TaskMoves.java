@@ -151,7 +151,8 @@ final class TaskMoves implements Peer {
   private CompletableFuture<Outset> outsetOf(
       Plan.Task task, long epoch, CompletableFuture<List<TaskSnapshot>> commit) {
     CompletableFuture<Handover> handover = handoverOf(task.id());
-    CompletableFuture<Outset> outset = commit.thenCombine(handover, (at, it) -> outset(at, false, it));
+    CompletableFuture<Outset> outset =
+        commit.thenCombine(handover, (at, it) -> outset(at, false, it));
     if (task.operator().kind() == Plan.Kind.SOURCE) {
       var _ =
           sources

@@ -642,28 +642,29 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     String name = self.operator().name();
     CompletableFuture<Optional<LedgerSnapshot>> ledger = snapshotLedger(ended);
     BiFunction<List<Run>, List<StagedPart>, TaskSnapshot> snapshotOf =
-        (runs, parts) -> new TaskSnapshot(
-                        name,
-                        self.index(),
-                        watermark,
-                        positions,
-                        runs,
-                        parts,
-                        handled,
-                        late,
-                        done,
-                        deleted,
-                        List.of(),
-                        last,
-                        dropped,
-                        List.of(),
-                        idleUpTo,
-                        ledger.join().orElse(null),
-                        coordinator,
-                        shortRows,
-                        running,
-                        heldTime,
-                        notes);
+        (runs, parts) ->
+            new TaskSnapshot(
+                name,
+                self.index(),
+                watermark,
+                positions,
+                runs,
+                parts,
+                handled,
+                late,
+                done,
+                deleted,
+                List.of(),
+                last,
+                dropped,
+                List.of(),
+                idleUpTo,
+                ledger.join().orElse(null),
+                coordinator,
+                shortRows,
+                running,
+                heldTime,
+                notes);
     CompletableFuture<List<Run>> state =
         snapshotState(ended)
             .thenCombine(

@@ -359,7 +359,10 @@ class MovesTest {
     run.inject();
     run.await(Report.Failed.class);
     nodes.close();
-    Await.eventually("its end", () -> OPEN.isEmpty() && nodes.node(0).stopped().isDone() && nodes.node(1).stopped().isDone());
+    Await.eventually(
+        "its end",
+        () ->
+            OPEN.isEmpty() && nodes.node(0).stopped().isDone() && nodes.node(1).stopped().isDone());
     assertThat(RELEASED.get("b")).isOne();
 
     long early = TIMES.get("b").size();

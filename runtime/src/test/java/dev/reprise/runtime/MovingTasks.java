@@ -85,7 +85,10 @@ public final class MovingTasks implements Deployment {
           other,
           _ ->
               new SlowWire(
-                  () -> stays.get(other).peer(), random.nextLong(), it -> loses.test(it), MovingTasks.this::fail));
+                  () -> stays.get(other).peer(),
+                  random.nextLong(),
+                  it -> loses.test(it),
+                  MovingTasks.this::fail));
     }
 
     Peer peer() {

@@ -31,7 +31,8 @@ final class SlowWire implements Peer {
   /** Nothing passes until it is done. */
   volatile CompletableFuture<?> stall = CompletableFuture.completedFuture(null);
 
-  SlowWire(Supplier<Peer> to, long seed, Predicate<SourceNote> loses, Consumer<Throwable> onFailure) {
+  SlowWire(
+      Supplier<Peer> to, long seed, Predicate<SourceNote> loses, Consumer<Throwable> onFailure) {
     this.loses = loses;
     var random = new Random(seed);
     carrier =

@@ -225,8 +225,8 @@ public interface Source extends Closeable {
 
   /**
    * Says that what comes before these cursors is committed, so only a step back or an attempt that
-   * has been replaced reads it again. A task tells of the commit that it starts from, once there
-   * is one, and of the last before it closes, so a commit may be told of twice.
+   * has been replaced reads it again. A task tells of the commit that it starts from, once there is
+   * one, and of the last before it closes, so a commit may be told of twice.
    */
   default void committed(Map<String, Cursor> cursors) throws IOException {}
 

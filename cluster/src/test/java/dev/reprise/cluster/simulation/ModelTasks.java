@@ -377,7 +377,9 @@ final class ModelTasks implements NodeShare {
         time.between(1, 30),
         () -> {
           ledger.takingOver(node.member, assignment, ended, arriving, snapshots);
-          open(arriving.stream().filter(it -> !early.contains(it)).collect(Collectors.toSet()), snapshots);
+          open(
+              arriving.stream().filter(it -> !early.contains(it)).collect(Collectors.toSet()),
+              snapshots);
           early = Set.of();
           fetchRuns();
           if (node.world.input != null) {
@@ -397,9 +399,13 @@ final class ModelTasks implements NodeShare {
     List<ModelTasks> peers =
         seats.stream().map(it -> ledger.owners.tasksIn(assignment.attempt(), it)).toList();
     List<TaskSnapshot> snapshots = peers.stream().flatMap(it -> it.passed.stream()).toList();
-    if (snapshots.size() != assignment.plan().tasks().size() || !peers.stream()
-        .allMatch(it ->
-            it.epoch > ended && !it.closed && !it.node.dead() && node.world.network.joined(it.node.member, node.member))) {
+    if (snapshots.size() != assignment.plan().tasks().size()
+        || !peers.stream()
+            .allMatch(it ->
+                it.epoch > ended
+                    && !it.closed
+                    && !it.node.dead()
+                    && node.world.network.joined(it.node.member, node.member))) {
       later(5, () -> openSourcesEarly(ended, seats));
       return;
     }
@@ -518,7 +524,11 @@ final class ModelTasks implements NodeShare {
     if (barrier.moves()) {
       reseat(barrier.places());
       if (Gate.EARLY_SOURCES.isOpenAt(assignment.level()) && !barrier.holds()) {
-        later(1, () -> openSourcesEarly(barrier.epoch(), ledger.owners.seatsAt(assignment.attempt(), barrier)));
+        later(
+            1,
+            () ->
+                openSourcesEarly(
+                    barrier.epoch(), ledger.owners.seatsAt(assignment.attempt(), barrier)));
       }
     }
     checkpoint.uploads.whenDone(() -> {
@@ -748,7 +758,9 @@ final class ModelTasks implements NodeShare {
 
   private StoredObject upload(String name, byte[] content, Group group) {
     group.outstanding++;
-    node.after(time.between(1, 40) + node.illness.uploadMillis() + node.uploadDelayMillis, () -> land(name, content, group));
+    node.after(
+        time.between(1, 40) + node.illness.uploadMillis() + node.uploadDelayMillis,
+        () -> land(name, content, group));
     return Checked.describe(name, ByteBuffer.wrap(content));
   }
 

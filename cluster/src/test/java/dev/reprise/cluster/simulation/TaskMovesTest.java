@@ -223,7 +223,9 @@ class TaskMovesTest {
 
   /** The leader counts reports, so the loss of one of those is a failure. */
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"COMMIT", "EARLY_SOURCE"})
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"COMMIT", "EARLY_SOURCE"})
   void onlyALostReportCostsARestart(Step step) {
     for (long seed = 1; seed <= 3; seed++) {
       var stage = new Stage(seed, INPUT_MILLIS);

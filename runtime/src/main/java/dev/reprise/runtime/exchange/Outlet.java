@@ -182,7 +182,11 @@ public final class Outlet {
   public Said leave() {
     end.close(this);
     return new Said(
-        saidWatermark, saidIdleness, woken.stream().boxed().toList(), consumersWatermark(), end.roomOfOne);
+        saidWatermark,
+        saidIdleness,
+        woken.stream().boxed().toList(),
+        consumersWatermark(),
+        end.roomOfOne);
   }
 
   /** Goes on from the outlet that the producer had on another node. */
