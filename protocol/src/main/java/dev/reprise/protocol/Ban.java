@@ -9,6 +9,14 @@ public record Ban(long until, int offences) {
 
   private static final long LONGEST_MILLIS = 600_000;
 
+  /**
+   * How long to do without one slow node of so many. A trial that fails holds them all up for about
+   * as long as a silence does, so it is due once the node's absence has cost as much.
+   */
+  public static long untilTrialMillis(int nodes) {
+    return nodes * Context.SILENCE_MILLIS;
+  }
+
   public boolean holds(long now) {
     return now < until;
   }

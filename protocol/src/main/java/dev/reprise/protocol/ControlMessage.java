@@ -3,6 +3,7 @@ package dev.reprise.protocol;
 import dev.reprise.connect.sink.PublishingErrand;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
+import dev.reprise.runtime.ProcessorWatch;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.TaskWork;
 import dev.reprise.runtime.exchange.Barrier;
@@ -75,8 +76,13 @@ public sealed interface ControlMessage {
    *
    * @param troubled whether its work has lately gone badly, for whatever reason
    * @param checkup the one that it took for {@code round}, once that is over
+   * @param processor null if its tasks are idle, and from release 0.7.0
    */
-  record Condition(boolean troubled, long round, @Nullable Checkup checkup) {}
+  record Condition(
+      boolean troubled,
+      long round,
+      @Nullable Checkup checkup,
+      ProcessorWatch.@Nullable Reading processor) {}
 
   /**
    * From the controller to a node.

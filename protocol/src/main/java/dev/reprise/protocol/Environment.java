@@ -4,6 +4,7 @@ import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
 import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.ProcessorWatch;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -140,6 +141,9 @@ public interface Environment {
 
   /** Takes a second or two. */
   void examine(Consumer<Checkup> done, Runnable failed);
+
+  /** Takes a look through this node's {@link ProcessorWatch}. */
+  void watchProcessor(Consumer<ProcessorWatch.@Nullable Reading> done);
 
   default Patience patience() {
     return Patience.USUAL;

@@ -22,8 +22,13 @@ public record Roster(
     Map<String, Sickness> sick) {
   public static final Roster NONE = new Roster(0, 0, List.of(), List.of(), Map.of());
 
-  /** {@code disables} says that the node can do no work at all, rather than only too little. */
-  public record Sickness(String why, boolean disables) {}
+  /**
+   * Why a node is unfit for work.
+   *
+   * @param disables whether it can do no work at all, rather than only too little
+   * @param speed the share of its processors' time that it gets, or 0 if they are not the trouble
+   */
+  public record Sickness(String why, boolean disables, double speed) {}
 
   /** What makes one roster of another. In a large cluster, whole rosters would be a storm. */
   public record Change(

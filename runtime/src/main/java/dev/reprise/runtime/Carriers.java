@@ -28,6 +28,7 @@ final class Carriers {
   private static final ThreadFactory THREADS = Threads.shared("reprise-task");
   private static final ReadyTasks READY = new ReadyTasks(CORES, System::nanoTime);
   private static final List<Carrier> ALL = new CopyOnWriteArrayList<>();
+  private static final LongAdder CARRIED = new LongAdder();
 
   private static volatile int held;
 
@@ -92,7 +93,9 @@ final class Carriers {
               inTurn.execute(() -> {
                 long start = System.nanoTime();
                 turn.run();
-                carried.add(System.nanoTime() - start);
+                long nanos = System.nanoTime() - start;
+                carried.add(nanos);
+                CARRIED.add(nanos);
               });
       return (Thread.Builder.OfVirtual) builder.newInstance(timed);
     } catch (ReflectiveOperationException | InaccessibleObjectException _) {
@@ -108,6 +111,11 @@ final class Carriers {
   /** How many times each carrier has begun or ended a turn, so an odd count while it has one. */
   static Map<Object, Long> turns() {
     return ALL.stream().collect(Collectors.toMap(carrier -> carrier, carrier -> carrier.turns));
+  }
+
+  /** For how long tasks have had carriers, in the turns that have ended. */
+  static long carriedNanos() {
+    return CARRIED.sum();
   }
 
   /** How many carriers have long been held by one task each. */

@@ -20,21 +20,23 @@ import java.util.Map;
  * @param cores is equal for processes that take turns on the same cores of one machine
  */
 public record ProcessorShare(double awake, double got, String cores) {
+  /** With over a third of what it asks for, a node does good with the few tasks that it is left. */
+  public static final double SLOW = 1 / 3.0;
+
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(1_000);
   private static final long NAP_NANOS = MILLISECONDS.toNanos(10);
   private static final long OVERSLEPT_NANOS = MILLISECONDS.toNanos(50);
-  private static final double LEAST_SHARE = 0.001;
+  static final double LEAST_SHARE = 0.001;
   private static final long SPIN_NANOS = MILLISECONDS.toNanos(100);
 
   /** Tasks that ask for fewer cores than this show too little, so it asks for some itself. */
-  private static final double LEAST_CORES = 0.2;
+  static final double LEAST_CORES = 0.2;
 
   /** Takes about a second, and finds shares from 0.001 to 1. */
   public static ProcessorShare measure() throws InterruptedException, IOException {
-    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     Map<Object, Long> turnsBefore = Carriers.turns();
     Map<Object, Long> inTurn = new HashMap<>();
-    long usedBefore = system.getProcessCpuTime();
+    long usedBefore = usedNanos();
     long start = System.nanoTime();
     long now = start;
     long awake = 0;
@@ -46,7 +48,7 @@ public record ProcessorShare(double awake, double got, String cores) {
       Carriers.turns()
           .forEach((carrier, turns) -> inTurn.merge(carrier, turns % 2 * slept, Long::sum));
     }
-    double used = (double) (system.getProcessCpuTime() - usedBefore);
+    double used = (double) (usedNanos() - usedBefore);
     // Code that blocks for all of that time holds a carrier, and asks for nothing.
     Carriers.turns()
         .forEach((carrier, turns) -> {
@@ -69,7 +71,12 @@ public record ProcessorShare(double awake, double got, String cores) {
             .toList();
   }
 
-  private static double spin() {
+  static long usedNanos() {
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getProcessCpuTime();
+  }
+
+  static double spin() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long usedBefore = threads.getCurrentThreadCpuTime();
     long start = System.nanoTime();

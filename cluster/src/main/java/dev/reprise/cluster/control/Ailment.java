@@ -2,9 +2,13 @@ package dev.reprise.cluster.control;
 
 import dev.reprise.protocol.Checkup;
 import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Patience;
+import dev.reprise.protocol.Roster.Sickness;
 import dev.reprise.runtime.ProcessorShare;
+import dev.reprise.runtime.ProcessorWatch;
 import java.util.Collection;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +23,10 @@ enum Ailment {
   SLOW_DISK,
   SLOW_UPLOADS;
 
-  /** At over a third of its peers' speed, a node does good with the few tasks that it is left. */
-  private static final double SLOWER_PROCESSOR = 3;
+  private static final double SLOWER_PROCESSOR = 1 / ProcessorShare.SLOW;
+
+  /** Busy hosts leave their guests more than this, even at their worst moments. */
+  private static final double CRAWLING = 0.2;
 
   /** Where most nodes get less than this, what each gets from moment to moment is chance. */
   private static final double STARVED = 0.25;
@@ -48,24 +54,45 @@ enum Ailment {
     return null;
   }
 
-  /** Whether the node can do no work at all, rather than only too little. */
-  boolean disables() {
-    return this == FAILING_DISK || this == CANNOT_WRITE;
+  /** Whether its tasks have all but stopped, for as long as a busy pipeline bears a silence. */
+  static boolean starves(ProcessorWatch.Reading own, Patience patience) {
+    return own.got() < CRAWLING
+        && own.badLooks() >= ProcessorWatch.SURE_LOOKS
+        && own.badMillis() >= patience.millis(Context.SHORT_SILENCE_MILLIS);
   }
 
-  String describe(Checkup checkup) {
+  /** Whether it gets far less than the nodes that have other cores. */
+  static boolean starvesAlone(ProcessorWatch.Reading own, Stream<ProcessorWatch.Reading> all) {
+    double[] others =
+        all.filter(it -> !it.cores().equals(own.cores()))
+            .mapToDouble(ProcessorWatch.Reading::got)
+            .sorted()
+            .toArray();
+    return others.length > 0
+        && others[others.length / 2] > Math.max(STARVED, SLOWER_PROCESSOR * own.got());
+  }
+
+  static Sickness slowProcessor(double got) {
+    return new Sickness(
+        "it gets " + Math.round(100 * got) + "% of the processor time that it needs", false, got);
+  }
+
+  Sickness sickness(Checkup checkup) {
     return switch (this) {
-      case FAILING_DISK -> "it can't write to its folder: " + checkup.disk().failure();
-      case CANNOT_WRITE ->
-          "it can't write to the store"
-              + (checkup.store().failure() == null ? "" : ": " + checkup.store().failure());
-      case SLOW_PROCESSOR ->
-          "it gets "
-              + Math.round(100 * checkup.processor().got())
-              + "% of the processor time that it needs";
-      case SLOW_DISK -> "its disk took " + checkup.disk().millis() + " ms over a small write";
-      case SLOW_UPLOADS -> "its writes to the store are far slower than other nodes'";
+      case FAILING_DISK -> disabled("it can't write to its folder", checkup.disk());
+      case CANNOT_WRITE -> disabled("it can't write to the store", checkup.store());
+      case SLOW_PROCESSOR -> slowProcessor(checkup.processor().got());
+      case SLOW_DISK -> slow("its disk took " + checkup.disk().millis() + " ms over a small write");
+      case SLOW_UPLOADS -> slow("its writes to the store are far slower than other nodes'");
     };
+  }
+
+  private static Sickness disabled(String why, Checkup.Write write) {
+    return new Sickness(write.failure() == null ? why : why + ": " + write.failure(), true, 0);
+  }
+
+  private static Sickness slow(String why) {
+    return new Sickness(why, false, 0);
   }
 
   private boolean shows(Checkup checkup) {

@@ -218,6 +218,7 @@ public final class ControlPlane {
     context.env.schedule(Context.TICK_MILLIS, this::tick);
     context.tick();
     election.tick();
+    checkupTaker.tick();
     if (context.now() - beatAt >= Context.BEAT_MILLIS) {
       heartbeat();
     }

@@ -8,12 +8,14 @@ import dev.reprise.protocol.ControlMessage.Condition;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Patience;
 import dev.reprise.protocol.Roster.Sickness;
+import dev.reprise.runtime.ProcessorWatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * more, in rounds, beside a few witnesses, and is sick if it has an {@link Ailment} in all of them.
  * It earns its place back by passing as many, after a {@link Ban}. A verdict takes as long as one
  * on a silence does, and a round or the rest between checkups no longer.
+ *
+ * <p>A node whose tasks get next to no processor time holds up every pipeline on it, and is slow
+ * even at its checkups. So its own {@link ProcessorWatch} is enough for that verdict.
  */
 final class NodeHealth {
   private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
@@ -37,6 +42,7 @@ final class NodeHealth {
 
   private static final class Chart {
     boolean troubled;
+    ProcessorWatch.@Nullable Reading processor;
     long examinedAt = -SILENCE_MILLIS;
 
     /** How many rounds in a row have spoken for a change of verdict, and since when. */
@@ -55,12 +61,12 @@ final class NodeHealth {
   /** Who is in the present round, and what each has reported. */
   private final Map<Member, @Nullable Checkup> examined = new LinkedHashMap<>();
 
-  private final long millisToJudge;
+  private final Patience patience;
   private long round;
   private long roundAt;
 
   NodeHealth(long term, Map<String, Sickness> sick, Patience patience) {
-    millisToJudge = patience.millis(SILENCE_MILLIS);
+    this.patience = patience;
     round = term << 32;
     inherited = new TreeMap<>(sick);
   }
@@ -72,6 +78,7 @@ final class NodeHealth {
       fallSick(chart, sickness, now);
     }
     chart.troubled = condition.troubled();
+    chart.processor = condition.processor();
     if (condition.round() == round && examined.containsKey(node)) {
       examined.put(node, condition.checkup());
     }
@@ -100,6 +107,7 @@ final class NodeHealth {
 
   /** Ends a round that is over. Returns the nodes of a new one, if it began one. */
   List<Member> tick(long now) {
+    charts.forEach((node, chart) -> judgeProcessor(node, chart, now));
     if (examined.containsValue(null) && now - roundAt < SILENCE_MILLIS) {
       return List.of();
     }
@@ -162,7 +170,7 @@ final class NodeHealth {
     boolean bad = ailment != null || ((alone || peers.isEmpty()) && Ailment.anySign(checkup));
     chart.streakSince = chart.streak == 0 ? roundAt : chart.streakSince;
     chart.streak = bad == (chart.sickness == null) ? chart.streak + 1 : 0;
-    if (chart.streak < ROUNDS_TO_JUDGE || now - chart.streakSince < millisToJudge) {
+    if (chart.streak < ROUNDS_TO_JUDGE || now - chart.streakSince < patience.millis(SILENCE_MILLIS)) {
       return;
     }
     chart.streak = 0;
@@ -170,15 +178,37 @@ final class NodeHealth {
       LOG.info("{} is well again", node);
       chart.sickness = null;
       chart.ban = chart.ban.endingAt(now);
-    } else if (ailment != null
-        && (ailment.disables() || 2 * (sick().size() + 1) <= charts.size())) {
-      fallSick(chart, new Sickness(ailment.describe(checkup), ailment.disables()), now);
-      LOG.warn("{} is sick, and takes no work: {}", node, ailment.describe(checkup));
+    } else if (ailment != null) {
+      findSick(node, chart, ailment.sickness(checkup), now);
     }
   }
 
-  private static void fallSick(Chart chart, Sickness sickness, long now) {
+  private void judgeProcessor(Member node, Chart chart, long now) {
+    ProcessorWatch.Reading own = chart.processor;
+    if (chart.sickness == null
+        && own != null
+        && Ailment.starves(own, patience)
+        && Ailment.starvesAlone(
+            own, charts.values().stream().flatMap(it -> Stream.ofNullable(it.processor)))) {
+      findSick(node, chart, Ailment.slowProcessor(own.got()), now);
+      if (chart.sickness != null) {
+        examined.remove(node);
+      }
+    }
+  }
+
+  private void findSick(Member node, Chart chart, Sickness sickness, long now) {
+    if (sickness.disables() || 2 * (sick().size() + 1) <= charts.size()) {
+      fallSick(chart, sickness, now);
+      LOG.warn("{} is sick, and takes no work: {}", node, sickness.why());
+    }
+  }
+
+  private void fallSick(Chart chart, Sickness sickness, long now) {
     chart.sickness = sickness;
-    chart.ban = chart.ban.next(FIRST_WAIT_MILLIS, now);
+    chart.streak = 0;
+    // An idle guest can pass its checkups, so only work shows that its processors have recovered.
+    long wait = sickness.speed() > 0 ? Ban.untilTrialMillis(charts.size()) : 0;
+    chart.ban = chart.ban.next(Math.max(FIRST_WAIT_MILLIS, wait), now);
   }
 }

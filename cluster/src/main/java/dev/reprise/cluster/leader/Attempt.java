@@ -323,6 +323,17 @@ final class Attempt {
     return phase != Phase.OVER && epoch.attempt() == number && mover.keepsNodesOf(epoch.number());
   }
 
+  /** Whether the node has done its part of an epoch that has yet to commit. */
+  boolean waitsOnlyForOthers(Member node, History history) {
+    return history.lastEpoch() < openEpoch - 1 && !checkpoints.awaited().contains(node);
+  }
+
+  /** For how long its tasks have done what a restart would do again. */
+  long uncommittedMillis(History history) {
+    return context.env.wallMillis()
+        - (history.lastEpoch() < openEpoch - 1 ? closedStartWall : openedAtWall);
+  }
+
   /** Whether the node's process has been told to end. */
   boolean isStopping(Member member) {
     return crew.isStopping(member);

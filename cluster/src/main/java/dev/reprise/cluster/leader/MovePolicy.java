@@ -33,6 +33,9 @@ final class MovePolicy {
   /** A node that is only slow will reach the barrier, and so spare a rollback. */
   private static final long SLOW_PATIENCE_MILLIS = 10_000;
 
+  /** About how long tasks take to start again. */
+  private static final long RESTART_MILLIS = 2_500;
+
   /** How long an upgrade waits for a last epoch. The code that it replaces may be stuck. */
   private static final long UPGRADE_PATIENCE_MILLIS = 5_000;
 
@@ -182,7 +185,7 @@ final class MovePolicy {
       measure(attempt, history, now - measuredAt);
       measuredAt = now;
     }
-    giveUpSickNodes(attempt, now);
+    giveUpSickNodes(attempt, history, now);
     if (!attempt.isMoving()) {
       prepare(attempt, history);
       if (reason == null && step != null && seater.allFit(step.seating().nodes())) {
@@ -257,16 +260,33 @@ final class MovePolicy {
         : null;
   }
 
-  private void giveUpSickNodes(Attempt attempt, long now) {
+  private void giveUpSickNodes(Attempt attempt, History history, long now) {
     boolean fit = true;
     for (Member node : attempt.members()) {
       Roster.Sickness sickness = context.roster().sickness(node);
       fit &= sickness == null;
-      if (sickness != null && now - fitAt > patienceWith(sickness)) {
+      if (sickness != null
+          && !attempt.waitsOnlyForOthers(node, history)
+          && (now - fitAt > patienceWith(sickness)
+              || isQuickerToRestart(attempt, history, node, sickness))) {
         attempt.close(Attempt.Outcome.failed(node + " was sick: " + sickness.why()));
       }
     }
     fitAt = fit ? now : fitAt;
+  }
+
+  /**
+   * A barrier must pass what is queued for a slow node, at that node's speed. With a usual share of
+   * the tasks, that was a second's work.
+   */
+  private static boolean isQuickerToRestart(
+      Attempt attempt, History history, Member node, Roster.Sickness sickness) {
+    Seating seating = attempt.seating();
+    double shares =
+        (double) seating.tasksOf(node).size() * seating.nodes().size() / seating.places().size();
+    return sickness.speed() > 0
+        && !Boolean.getBoolean("patient")
+        && 1_000 * shares / sickness.speed() > attempt.uncommittedMillis(history) + RESTART_MILLIS;
   }
 
   private void prepare(Attempt attempt, History history) {

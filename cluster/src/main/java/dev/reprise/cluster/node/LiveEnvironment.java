@@ -30,6 +30,7 @@ import dev.reprise.protocol.net.Transport;
 import dev.reprise.protocol.net.Visitor;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.ProcessorShare;
+import dev.reprise.runtime.ProcessorWatch;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Json;
@@ -51,6 +52,7 @@ import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -85,6 +87,7 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   private final JarCache jars;
   private final String processors;
   private final CheckupRunner checkupRunner;
+  private final ProcessorWatch processorWatch;
   private final Endpoints endpoints;
   private final Secret secret;
   private final Gatekeeper gatekeeper;
@@ -122,6 +125,7 @@ final class LiveEnvironment implements Environment, Transport.Listener {
     this.worker = worker;
     this.jars = jars;
     this.processors = ProcessorShare.allowedCores();
+    this.processorWatch = new ProcessorWatch(processors);
     this.endpoints = new Endpoints(jars);
     this.secret = secret;
     this.gatekeeper = new Gatekeeper(store, keyring, threads);
@@ -452,6 +456,14 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   @Override
   public void examine(Consumer<Checkup> done, Runnable failed) {
     io(checkupRunner::examine, done, _ -> failed.run());
+  }
+
+  @Override
+  public void watchProcessor(Consumer<ProcessorWatch.@Nullable Reading> done) {
+    io(
+        () -> Optional.ofNullable(processorWatch.look()),
+        reading -> done.accept(reading.orElse(null)),
+        _ -> done.accept(null));
   }
 
   @Override

@@ -5,12 +5,14 @@ import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.connect.sink.NodeOutputs;
 import dev.reprise.protocol.Checkup;
+import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.NodeShare;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.ProcessorShare;
+import dev.reprise.runtime.ProcessorWatch;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -71,6 +73,11 @@ final class SimulatedNode extends Host implements Environment {
 
   /** How much its core does in a second, beside an ordinary one. */
   double speed = 1;
+
+  /** The share of their time that its host leaves its tasks, or 0 if it does not watch that. */
+  double processorShare;
+
+  private int badLooks;
 
   SimulatedNode(World world, Member member) {
     super(world, member);
@@ -278,6 +285,16 @@ final class SimulatedNode extends Host implements Environment {
             uploadsUnderWay);
     long millis = Math.max(checkup.disk().millis(), checkup.store().millis());
     after(Math.max(1_000, millis), () -> done.accept(checkup));
+  }
+
+  @Override
+  public void watchProcessor(Consumer<ProcessorWatch.Reading> done) {
+    badLooks = processorShare < ProcessorShare.SLOW && processorShare > 0 ? badLooks + 1 : 0;
+    done.accept(
+        processorShare == 0
+            ? null
+            : new ProcessorWatch.Reading(
+                processorShare, cores, badLooks, badLooks * Context.TICK_MILLIS));
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.reprise.protocol.Roll;
 import dev.reprise.protocol.Roster;
 import dev.reprise.protocol.WantedLogs;
 import dev.reprise.runtime.ProcessorShare;
+import dev.reprise.runtime.ProcessorWatch;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
@@ -152,7 +153,7 @@ class PacketTest {
                     members,
                     List.of("b"),
                     List.of("a"),
-                    Map.of("c", new Roster.Sickness("slow", false))),
+                    Map.of("c", new Roster.Sickness("slow", false, 0.1))),
                 Map.of("p", new Fence(1, 1)),
                 Map.of(),
                 new ControlMessage.Advice(
@@ -183,7 +184,8 @@ class PacketTest {
                         new ProcessorShare(1, 0.5, "0-3"),
                         new Checkup.Write(1, null),
                         new Checkup.Write(2, "no"),
-                        3)),
+                        3),
+                    new ProcessorWatch.Reading(0.1, "0-3", 3, 900)),
                 false,
                 false,
                 4,
