@@ -35,10 +35,12 @@ public final class Placement {
 
   private record GivenUp(Member process, long at) {}
 
-  private record Exchange(Member slow, Member spare, long until) {}
+  private record Share(String pipeline, Member node) {}
+
+  private record LeftOut(@Nullable Member spare, Ban ban) {}
 
   private final Member self;
-  private final Map<String, Exchange> exchanges = new HashMap<>();
+  private final Map<Share, LeftOut> leftOut = new HashMap<>();
   private final Map<Member, Ban> bans = new LinkedHashMap<>();
   private Map<Member, Long> joinedAt = new LinkedHashMap<>();
   private final Map<String, Member> byAddress = new HashMap<>();
@@ -91,6 +93,9 @@ public final class Placement {
     if (sickness != null) {
       return node + " was sick: " + sickness.why();
     }
+    if (isTooSlow(pipeline, node, now)) {
+      return node + " was too slow";
+    }
     return relief(pipeline, node, now) == null ? null : node + " had more than its share";
   }
 
@@ -141,20 +146,49 @@ public final class Placement {
   }
 
   /**
-   * Has a slow node leave its share of a pipeline to a spare, and keeps it out of that for a while.
-   * In a crowd the spare has work of its own, which only the controller knows.
+   * Has a slow node leave its share of a pipeline, to a spare or else to the rest of its {@code
+   * nodes}, and keeps it out of that for a time that doubles. A spare that has more than its share
+   * of other work is no relief.
    */
-  public void exchange(String pipeline, Member slow, Member spare, long now) {
-    exchanges.values().removeIf(it -> now >= it.until);
-    if (!crowded()) {
-      exchanges.put(pipeline, new Exchange(slow, spare, now + FIRST_BAN_MILLIS));
+  public void leaveOut(String pipeline, Member slow, @Nullable Member spare, int nodes, long now) {
+    leftOut.values().removeIf(it -> it.ban.isForgiven(now));
+    LeftOut last = leftOut.get(new Share(pipeline, slow));
+    long millis = Math.max(FIRST_BAN_MILLIS, spare == null ? Ban.untilTrialMillis(nodes) : 0);
+    if (spare == null || !crowded() || !advice.busy().contains(spare.address())) {
+      Ban ban = (last == null ? Ban.NONE : last.ban).next(millis, now);
+      leftOut.put(new Share(pipeline, slow), new LeftOut(spare, ban));
     }
+  }
+
+  /** Undoes {@link #leaveOut}. */
+  public void takeBack(String pipeline, Member node) {
+    leftOut.remove(new Share(pipeline, node));
+  }
+
+  private @Nullable LeftOut leftOut(String pipeline, Member node, long now) {
+    LeftOut it = leftOut.get(new Share(pipeline, node));
+    return it != null && it.ban.holds(now) ? it : null;
+  }
+
+  /** A slow node is better than none. */
+  private boolean isTooSlow(String pipeline, Member node, long now) {
+    LeftOut own = leftOut(pipeline, node, now);
+    return own != null
+        && own.spare == null
+        && joinedAt.keySet().stream()
+            .anyMatch(it ->
+                usable(it, now)
+                    && leftOut(pipeline, it, now) == null
+                    && relief(pipeline, it, now) == null);
   }
 
   /** The node that is to have the pipeline's share of this one, if any. */
   public @Nullable Member relief(String pipeline, Member node, long now) {
-    Exchange own = exchanges.get(pipeline);
-    if (own != null && own.slow.equals(node) && now < own.until && usable(own.spare, now)) {
+    LeftOut own = leftOut(pipeline, node, now);
+    if (own != null
+        && own.spare != null
+        && usable(own.spare, now)
+        && leftOut(pipeline, own.spare, now) == null) {
       return own.spare;
     }
     Move move = advice.moves().get(pipeline);
@@ -211,7 +245,7 @@ public final class Placement {
   public boolean couldSpread(String pipeline, int width, int nodes, long now) {
     return nodes < width
         && others(now)
-                .filter(member -> relief(pipeline, member, now) == null)
+                .filter(member -> reasonToLeave(pipeline, member, now) == null)
                 .filter(member -> now - joinedAt.getOrDefault(member, now) >= PROBATION_MILLIS)
                 .count()
             >= nodes;

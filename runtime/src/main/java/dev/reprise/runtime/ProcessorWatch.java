@@ -1,8 +1,10 @@
 package dev.reprise.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,24 +16,40 @@ import org.jspecify.annotations.Nullable;
  * counts only if a thread that never blocks fares no better.
  */
 public final class ProcessorWatch {
-  /** So many bad looks in a row are each confirmed. */
-  public static final int SURE_LOOKS = 3;
+  /** A reading covers this long, or a little more. */
+  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(1_500);
+
+  /** So many looks must have been bad, so that one pause proves nothing. */
+  private static final int SURE_LOOKS = 3;
 
   /** After a false alarm, it confirms nothing for this long. */
-  private static final long REST_NANOS = SECONDS.toNanos(5);
+  private static final long REST_NANOS = MILLISECONDS.toNanos(750);
 
   /**
    * What the latest looks showed.
    *
-   * @param got the share of the time asked for that it got, in the bad looks or else in the last
+   * @param got the share of the time asked for that it got
    * @param cores as {@link ProcessorShare#cores}
-   * @param badLooks how many in a row have found it {@link ProcessorShare#SLOW}
-   * @param badMillis how long those lasted
+   * @param slowMillis for how long it has surely been {@link ProcessorShare#SLOW}, or 0
    */
-  public record Reading(double got, String cores, int badLooks, long badMillis) {}
+  public record Reading(double got, String cores, long slowMillis) {}
 
-  /** The time of day, and for how long the tasks have had carriers and the process has run. */
-  record Totals(long nanos, long askedNanos, long usedNanos) {}
+  /** A time, and for how long the tasks had had carriers and the process had run by then. */
+  record Totals(long nanos, long askedNanos, long usedNanos) {
+    double askedSince(Totals then) {
+      return Math.min(askedNanos - then.askedNanos, Carriers.CORES * (nanos - then.nanos));
+    }
+
+    double gotSince(Totals then) {
+      return Math.clamp(
+          (usedNanos - then.usedNanos) / askedSince(then), ProcessorShare.LEAST_SHARE, 1);
+    }
+
+    boolean isSlowSince(Totals then) {
+      return askedSince(then) > ProcessorShare.LEAST_CORES * (nanos - then.nanos)
+          && gotSince(then) < ProcessorShare.SLOW;
+    }
+  }
 
   interface Process {
     Totals totals();
@@ -42,12 +60,12 @@ public final class ProcessorWatch {
 
   private final Process process;
   private final String cores;
-  private Totals last;
+  private final Deque<Totals> window = new ArrayDeque<>();
 
-  /** From just before the first of the bad looks. */
-  private Totals lastGood;
+  /** The times of the bad looks that were confirmed, since the start of any slow spell. */
+  private final Deque<Long> confirmed = new ArrayDeque<>();
 
-  private int badLooks;
+  private long slowSince;
   private long restsUntil;
 
   /** {@code cores} is as {@link ProcessorShare#cores}. */
@@ -71,42 +89,40 @@ public final class ProcessorWatch {
   ProcessorWatch(String cores, Process process) {
     this.cores = cores;
     this.process = process;
-    last = lastGood = process.totals();
-    restsUntil = last.nanos;
+    window.add(process.totals());
+    slowSince = restsUntil = window.getLast().nanos;
   }
 
-  /** Null if the tasks have asked for nothing since the last look. It may block for a moment. */
+  /** Null if the tasks have lately asked for nothing. It may block for a moment. */
   public synchronized @Nullable Reading look() {
-    Totals before = last;
-    last = process.totals();
-    double asked = asked(before);
-    if (asked >= ProcessorShare.LEAST_CORES * (last.nanos - before.nanos)
-        && got(before) < ProcessorShare.SLOW
-        && (badLooks >= SURE_LOOKS || isConfirmed())) {
-      long millis = NANOSECONDS.toMillis(last.nanos - lastGood.nanos);
-      return new Reading(got(lastGood), cores, ++badLooks, millis);
+    Totals now = process.totals();
+    Totals before = window.getLast();
+    window.add(now);
+    Totals start = window.remove();
+    while (now.nanos - window.getFirst().nanos >= WINDOW_NANOS) {
+      start = window.remove();
     }
-    badLooks = 0;
-    lastGood = last;
-    return asked > 0 ? new Reading(got(before), cores, 0, 0) : null;
+    window.addFirst(start);
+    boolean slow = now.isSlowSince(start);
+    if (!slow || confirmed.size() < SURE_LOOKS) {
+      slowSince = start.nanos;
+      confirmed.removeIf(at -> at - slowSince <= 0);
+    }
+    if (confirmed.size() < SURE_LOOKS && now.isSlowSince(before) && spinsSlowly(now.nanos)) {
+      confirmed.add(now.nanos);
+    }
+    long slowNanos = slow && confirmed.size() >= SURE_LOOKS ? now.nanos - slowSince : 0;
+    return now.askedSince(start) > 0
+        ? new Reading(now.gotSince(start), cores, NANOSECONDS.toMillis(slowNanos))
+        : null;
   }
 
-  private boolean isConfirmed() {
-    if (last.nanos - restsUntil < 0) {
+  private boolean spinsSlowly(long now) {
+    if (now - restsUntil < 0) {
       return false;
     }
     boolean slow = process.spin() < ProcessorShare.SLOW;
-    restsUntil = slow ? restsUntil : last.nanos + REST_NANOS;
+    restsUntil = slow ? restsUntil : now + REST_NANOS;
     return slow;
-  }
-
-  private double asked(Totals since) {
-    return Math.min(
-        last.askedNanos - since.askedNanos, Carriers.CORES * (last.nanos - since.nanos));
-  }
-
-  private double got(Totals since) {
-    return Math.clamp(
-        (last.usedNanos - since.usedNanos) / asked(since), ProcessorShare.LEAST_SHARE, 1);
   }
 }

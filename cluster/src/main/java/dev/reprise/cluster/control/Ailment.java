@@ -54,11 +54,13 @@ enum Ailment {
     return null;
   }
 
-  /** Whether its tasks have all but stopped, for as long as a busy pipeline bears a silence. */
+  /**
+   * Whether it has been slow for as long as a node may be silent. One that has all but stopped gets
+   * only the short silence.
+   */
   static boolean starves(ProcessorWatch.Reading own, Patience patience) {
-    return own.got() < CRAWLING
-        && own.badLooks() >= ProcessorWatch.SURE_LOOKS
-        && own.badMillis() >= patience.millis(Context.SHORT_SILENCE_MILLIS);
+    long borne = own.got() < CRAWLING ? Context.SHORT_SILENCE_MILLIS : Context.SILENCE_MILLIS;
+    return own.slowMillis() >= patience.millis(borne);
   }
 
   /** Whether it gets far less than the nodes that have other cores. */

@@ -136,6 +136,8 @@ final class Attempt {
 
   private long openEpoch;
   private long lastCommit;
+  private long lastCommitMillis;
+  private long commitMillisBefore;
   private long openedAtWall;
   private long closedStartWall;
 
@@ -328,6 +330,11 @@ final class Attempt {
     return history.lastEpoch() < openEpoch - 1 && !checkpoints.awaited().contains(node);
   }
 
+  /** How long an epoch takes from its barrier to its commit, by the quicker of the last two. */
+  long commitMillis() {
+    return Math.min(lastCommitMillis, commitMillisBefore);
+  }
+
   /** For how long its tasks have done what a restart would do again. */
   long uncommittedMillis(History history) {
     return context.env.wallMillis()
@@ -448,6 +455,11 @@ final class Attempt {
     wanted = captures.wanted();
     boolean committed = history.lastEpoch() == openEpoch - 1;
     if (history.committedAttempt() == number) {
+      if (barrier != null && history.lastEpoch() == barrier.epoch() && lastCommit < barrier.epoch()) {
+        long millis = context.env.wallMillis() - openedAtWall;
+        commitMillisBefore = lastCommitMillis == 0 ? millis : lastCommitMillis;
+        lastCommitMillis = millis;
+      }
       lastCommit = history.lastEpoch();
     }
     boolean moved = history.committedAttempt() == number && mover.follow(history);

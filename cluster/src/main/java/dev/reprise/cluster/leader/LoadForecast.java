@@ -21,6 +21,9 @@ final class LoadForecast {
    */
   private static final double RISE_OF_WAITS = 2;
 
+  /** In the pace, a load counts to this power. */
+  private static final int SHARPNESS = 8;
+
   private final double weightOfWaiting;
   private final Speeds speeds;
   private final boolean measured;
@@ -58,6 +61,15 @@ final class LoadForecast {
 
   double load(Member node) {
     return loads.getOrDefault(node, 0.0);
+  }
+
+  /**
+   * The load that sets the pace. That is mostly the highest, but speeds change and readings are
+   * noisy, so one that is nearly as high counts for a little too.
+   */
+  double pace() {
+    double sum = loads.values().stream().mapToDouble(load -> Math.pow(load, SHARPNESS)).sum();
+    return Math.pow(sum, 1.0 / SHARPNESS);
   }
 
   /** What a task adds to a node's load. */

@@ -96,6 +96,8 @@ final class MovePolicy {
     this.context = context;
     this.pipeline = pipeline;
     leaderFitAt = context.now();
+    // The controller knows of no such ban, and would only appoint this idle node again.
+    context.placement.takeBack(pipeline, context.self);
     weight = new Weight(context);
     seater = new Seater(context, pipeline);
     scale = new ScalePolicy(context);
@@ -204,10 +206,10 @@ final class MovePolicy {
       List<Member> team = seater.team(history, attempt.seating(), weight.width(work.plan()));
       boolean behind = attempt.gauges().stream().anyMatch(OperatorGauge::behind);
       double seconds = Math.min(passedMillis, 2 * MEASURE_MILLIS) / 1e3;
-      switch (steps.next(work, team, heirs, behind, seconds)) {
+      switch (steps.next(work, team, heirs, behind, attempt.commitMillis() / 1e3, seconds)) {
         case SmallSteps.Move move -> step = move;
-        case SmallSteps.Exchange it ->
-            context.placement.exchange(pipeline, it.slow(), it.spare(), context.now());
+        case SmallSteps.Leave it ->
+            context.placement.leaveOut(pipeline, it.slow(), it.spare(), team.size(), context.now());
         case null -> {}
       }
     }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,10 @@ import org.slf4j.LoggerFactory;
  * never. Then steps are taken while they have a gap, and all is measured again. A node that must
  * give back what it has just taken shows that the noise is greater than was thought.
  *
- * <p>journal/balancing-by-small-steps.md has the figures behind each constant.
+ * <p>A task that moves does nothing until its epoch has committed, and soon stops all the others.
+ * So where commits are slow, a move also waits until not moving has cost as much as that stall.
+ *
+ * <p>journal/balancing-by-small-steps.md and journal/slow-machines.md have the figures behind each constant.
  */
 final class SmallSteps {
   private static final Logger LOG = LoggerFactory.getLogger(SmallSteps.class);
@@ -52,6 +54,9 @@ final class SmallSteps {
    * Without one, their waits do no harm.
    */
   private static final double WEIGHT_OF_WAITING = 0.5;
+
+  /** While a task moves, the others have about this much to do before they wait for it. */
+  private static final double QUEUED_SECONDS = 0.8;
 
   /** A task with less than this share of the mean cost is not worth a move. */
   private static final double LEAST_SIZE = 0.1;
@@ -92,9 +97,10 @@ final class SmallSteps {
   /** A better seating, and the node that it relieves most. */
   record Move(Seating seating, Member relieved, String why) implements Remedy {}
 
-  /** A node is to leave all its tasks to its heir, for which the team has no room beside it. */
-  record Exchange(Member slow, Member spare, double gap) implements Remedy {}
+  /** A node is to leave all its tasks to their heirs, or to a spare if it has one. */
+  record Leave(Member slow, @Nullable Member spare) implements Remedy {}
 
+  private final Laggards laggards = new Laggards();
   private final SpeedOutlook outlook = new SpeedOutlook();
   private final Map<Member, Double> strains = new HashMap<>();
 
@@ -104,7 +110,9 @@ final class SmallSteps {
   private @Nullable Seating seating;
   private @Nullable Move proposed;
   private double doubt;
-  private double sinceExchange = RECENT_SECONDS;
+
+  /** What the steps that were not taken since the last move would have saved. */
+  private double lostSeconds;
 
   /** The share of the last second or two for which input has had a backlog. */
   private double backlogged;
@@ -114,38 +122,41 @@ final class SmallSteps {
    *
    * @param team the nodes that are to share the tasks, whether or not they have any yet
    * @param behind whether input has a backlog
+   * @param commitSeconds how long an epoch takes from its barrier to its commit
    * @param seconds since the last call
    */
   @Nullable Remedy next(
-      Workload work, List<Member> team, Homes homes, boolean behind, double seconds) {
+      Workload work, List<Member> team, Homes homes, boolean behind, double commitSeconds, double seconds) {
     Workload expected = outlook.expected(work);
     if (!work.seating().equals(seating)) {
       noteMove(work.seating());
       return null; // The last second's readings are from before the move.
     }
-    sinceExchange += seconds;
     sinceTaking.replaceAll((_, since) -> since + seconds);
     sinceTaking.values().removeIf(since -> since > RECENT_SECONDS);
     doubt *= Math.exp(-seconds / (4 * RECENT_SECONDS));
     backlogged = (backlogged + (behind ? 1 : 0)) / 2;
+    double stallSeconds = Math.max(0, commitSeconds - QUEUED_SECONDS);
+    Leave leave = laggards.next(expected, team, homes, backlogged > 0.5, stallSeconds, seconds);
+    if (leave != null) {
+      return leave;
+    }
     var forecast = new LoadForecast(expected, team, WEIGHT_OF_WAITING * backlogged);
     var round = new Round(work.plan(), forecast, team, homes);
     Map<Member, Double> gaps = new HashMap<>();
     round.possible().forEach(step -> gaps.merge(step.from, step.gap, Math::max));
-    List<Exchange> exchanges = sinceExchange < RECENT_SECONDS ? List.of() : round.exchanges();
-    exchanges.forEach(it -> gaps.merge(it.slow, it.gap, Math::max));
     for (Member node : work.seating().nodes()) {
       double added = (gaps.getOrDefault(node, 0.0) - NOISE - doubt) * seconds;
       strains.put(node, Math.clamp(strains.getOrDefault(node, 0.0) + added, 0, BEARABLE));
     }
     LOG.atDebug().log(() -> round.describe(strains));
-    for (Exchange exchange : exchanges) {
-      if (strains.getOrDefault(exchange.slow, 0.0) == BEARABLE) {
-        sinceExchange = 0;
-        return exchange;
-      }
-    }
-    proposed = strains.containsValue(BEARABLE) ? move(work.seating(), round, homes) : null;
+    boolean strained = strains.containsValue(BEARABLE);
+    double pace = forecast.pace();
+    List<Step> steps = strained || stallSeconds > 0 ? round.takeAll() : List.of();
+    lostSeconds += Math.max(0, 1 - forecast.pace() / pace) * seconds;
+    boolean newcomer = steps.stream().anyMatch(it -> !work.seating().nodes().contains(it.to));
+    boolean pays = newcomer || lostSeconds >= stallSeconds;
+    proposed = strained && pays ? move(work.seating(), steps, homes) : null;
     return proposed;
   }
 
@@ -160,13 +171,14 @@ final class SmallSteps {
     }
     seating = next;
     strains.clear();
+    lostSeconds = 0;
   }
 
   /** Takes all of a round's steps, but for those whose heirs must first be warmed. */
-  private static @Nullable Move move(Seating from, Round round, Homes homes) {
+  private static @Nullable Move move(Seating from, List<Step> steps, Homes homes) {
     List<Member> owners = new ArrayList<>(from.nodeOfTask());
     Step first = null;
-    for (Step step; (step = round.take()) != null; ) {
+    for (Step step : steps) {
       if (step.price == Price.COLD) {
         homes.want(step.task);
       } else {
@@ -199,9 +211,6 @@ final class SmallSteps {
     private final Map<Member, Double> gained = new HashMap<>();
     private final Set<Member> givers = new HashSet<>();
 
-    /** By owner, the heirs that are not in the team. */
-    private final Map<Member, Member> spares = new LinkedHashMap<>();
-
     Round(Plan plan, LoadForecast forecast, List<Member> team, Homes homes) {
       this.team = team;
       this.forecast = forecast;
@@ -215,8 +224,6 @@ final class SmallSteps {
         } else if (heir != null && members.contains(heir)) {
           heirs.put(task.id(), heir);
           prices.put(task.id(), homes.isWarm(task) ? Price.WARM : Price.COLD);
-        } else if (heir != null) {
-          spares.put(forecast.owner(task), heir);
         }
       }
     }
@@ -231,27 +238,6 @@ final class SmallSteps {
                       forecast.load(node),
                       strains.getOrDefault(node, 0.0)))
           .collect(Collectors.joining(", ", "Tasks, load and strain: ", ""));
-    }
-
-    /** Those that have a gap. A spare is taken to have the usual speed. */
-    List<Exchange> exchanges() {
-      return spares.entrySet().stream()
-          .map(it -> new Exchange(it.getKey(), it.getValue(), gap(it.getKey(), it.getValue())))
-          .filter(it -> it.gap > NOISE)
-          .toList();
-    }
-
-    /** A spare's further cores are no reason to leave a node. */
-    private double gap(Member node, Member spare) {
-      double gap = 0;
-      for (Plan.Task task : unmoved) {
-        if (forecast.owner(task).equals(node)) {
-          gap +=
-              forecast.load(task, node)
-                  - forecast.load(task, spare) * Math.max(1, (double) spare.cores() / node.cores());
-        }
-      }
-      return gap;
     }
 
     /** The steps that have a gap. A node keeps one task, by which it is still measured. */
@@ -287,7 +273,15 @@ final class SmallSteps {
       return !givers.contains(node) && 2 * gained.getOrDefault(node, 0.0) <= forecast.load(node);
     }
 
-    @Nullable Step take() {
+    List<Step> takeAll() {
+      List<Step> steps = new ArrayList<>();
+      for (Step step; (step = take()) != null; ) {
+        steps.add(step);
+      }
+      return steps;
+    }
+
+    private @Nullable Step take() {
       Step best = possible().stream().max(Comparator.comparingDouble(this::worth)).orElse(null);
       if (best != null) {
         unmoved.removeIf(task -> task.id() == best.task.id());

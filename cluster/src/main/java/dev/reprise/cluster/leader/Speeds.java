@@ -101,6 +101,28 @@ final class Speeds {
     return effort(node).speed();
   }
 
+  /** How fast one task is beside the others of its operator, for whatever reason. */
+  double ofTask(int task) {
+    return ofTask[task].taken > 0 ? ofTask[task].speed() : 1;
+  }
+
+  /** The speed of a node, by the witness of some of its tasks. */
+  double ofTasks(List<Integer> tasks) {
+    return effort(tasks).speed();
+  }
+
+  /** As {@link #ofTasks}, leaving out the task that speaks most against the node, if it is one of several. */
+  double withoutTheSlowest(List<Integer> tasks) {
+    Effort all = effort(tasks);
+    return tasks.size() < 2
+        ? all.speed()
+        : tasks.stream().mapToDouble(task -> all.plus(ofTask[task], -1).speed()).max().orElse(1);
+  }
+
+  private Effort effort(List<Integer> tasks) {
+    return tasks.stream().map(task -> ofTask[task]).reduce(Effort.PRIOR, (a, b) -> a.plus(b, 1));
+  }
+
   private Effort effort(Member node) {
     return ofNode.getOrDefault(node, Effort.PRIOR);
   }

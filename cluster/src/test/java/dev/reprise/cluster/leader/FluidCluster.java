@@ -30,10 +30,8 @@ final class FluidCluster implements SmallSteps.Homes {
   /** Tasks spend this share of a node's spare time on smaller batches. */
   private static final double SLACK_SPENT = 0.3;
 
-  /** A move takes a barrier and a commit, and for some of that time nothing flows. */
-  private static final int MOVE_MILLIS = 1_000;
-
-  private static final int STALL_MILLIS = 200;
+  /** A move takes a barrier and a commit. Once the queues have run dry or full, nothing flows. */
+  private static final int QUEUES_MILLIS = 800;
 
   /** A keyed task costs half as much again while its memory fills. */
   private static final int COLD_MILLIS = 2_000;
@@ -51,6 +49,7 @@ final class FluidCluster implements SmallSteps.Homes {
   /** The units of input that arrive in a second. All the first nodes' cores can handle one. */
   double arriving;
 
+  int commitMillis = 1_000;
   boolean balances = true;
   Seating seating;
   Seats seats;
@@ -75,7 +74,7 @@ final class FluidCluster implements SmallSteps.Homes {
   private long now;
   private double backlog;
   private @Nullable Seating moving;
-  private long moveAt = -MOVE_MILLIS;
+  private long moveAt = -1;
 
   private final class Machine {
     final int column = machines.size();
@@ -176,9 +175,9 @@ final class FluidCluster implements SmallSteps.Homes {
         team.forEach(node -> machines.get(node).nextSecond());
         Workload work = meter.workload();
         if (balances && moving == null && work != null) {
-          var remedy = steps.next(work, team, this, backlog > 0.1 * arriving, 1);
+          var remedy = steps.next(work, team, this, backlog > 0.1 * arriving, commitMillis / 1e3, 1);
           moving = remedy instanceof SmallSteps.Move move ? move.seating() : null;
-          moveAt = moving == null ? moveAt : now + MOVE_MILLIS;
+          moveAt = moving == null ? moveAt : now + commitMillis;
         }
       }
     }
@@ -207,7 +206,10 @@ final class FluidCluster implements SmallSteps.Homes {
     double[] needs = new double[nodes.size()];
     double[] ofTask = new double[costs.length];
     for (Machine machine : machines.values()) {
-      machine.stolen = row < weather.size() ? weather.get(row)[machine.column % 8] : 0;
+      // Each further eight machines meet the same record at another time.
+      int own = row + 37 * (machine.column / 8);
+      machine.stolen =
+          row < weather.size() ? weather.get(own % weather.size())[machine.column % 8] : 0;
     }
     for (int id = 0; id < costs.length; id++) {
       int place = seating.places().get(id);
@@ -218,7 +220,7 @@ final class FluidCluster implements SmallSteps.Homes {
     double seconds = TICK_MILLIS / 1e3;
     double slowest =
         Math.max(Arrays.stream(needs).max().orElse(0), Arrays.stream(ofTask).max().orElse(0));
-    boolean stalled = now >= moveAt - STALL_MILLIS && now < moveAt;
+    boolean stalled = now >= moveAt - commitMillis + QUEUES_MILLIS && now < moveAt;
     backlog += arriving * seconds;
     double done = stalled ? 0 : Math.min(backlog, seconds / slowest);
     backlog -= done;

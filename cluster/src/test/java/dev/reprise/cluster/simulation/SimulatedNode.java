@@ -293,8 +293,7 @@ final class SimulatedNode extends Host implements Environment {
     done.accept(
         processorShare == 0
             ? null
-            : new ProcessorWatch.Reading(
-                processorShare, cores, badLooks, badLooks * Context.TICK_MILLIS));
+            : new ProcessorWatch.Reading(processorShare, cores, badLooks * Context.TICK_MILLIS));
   }
 
   @Override

@@ -185,7 +185,7 @@ class PacketTest {
                         new Checkup.Write(1, null),
                         new Checkup.Write(2, "no"),
                         3),
-                    new ProcessorWatch.Reading(0.1, "0-3", 3, 900)),
+                    new ProcessorWatch.Reading(0.1, "0-3", 900)),
                 false,
                 false,
                 4,
