@@ -32,6 +32,13 @@ final class Laggards {
   /** By id, the tasks that were slow on a node which was left, and have not been quick since. */
   private final BitSet dear = new BitSet();
 
+  private boolean suspects;
+
+  /** Whether a node is on its way to being left, so that a smaller step would be a move wasted. */
+  boolean suspectsOne() {
+    return suspects;
+  }
+
   /**
    * The node to leave now, if any.
    *
@@ -46,6 +53,7 @@ final class Laggards {
       double stallSeconds,
       double seconds) {
     List<Member> nodes = work.seating().nodes();
+    suspects = false;
     if (!behind || work.sharedCores() || nodes.size() < 2) {
       lostSeconds.clear();
       return null;
@@ -71,6 +79,7 @@ final class Laggards {
       }
       double lost = lostSeconds.getOrDefault(node, 0.0) + (gain - (1 - NEAR)) * seconds;
       lostSeconds.put(node, Math.max(0, lost));
+      suspects |= gain > 1 - NEAR;
       if (lost >= BEARABLE_SECONDS + stallSeconds) {
         lostSeconds.clear();
         tasks.forEach(dear::set);

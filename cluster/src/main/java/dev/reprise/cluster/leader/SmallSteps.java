@@ -55,8 +55,8 @@ final class SmallSteps {
    */
   private static final double WEIGHT_OF_WAITING = 0.5;
 
-  /** While a task moves, the others have about this much to do before they wait for it. */
-  private static final double QUEUED_SECONDS = 0.8;
+  /** What is queued hides most of a move this short, and the bearable strain pays for the rest. */
+  private static final double QUICK_MOVE_SECONDS = 1;
 
   /** A task with less than this share of the mean cost is not worth a move. */
   private static final double LEAST_SIZE = 0.1;
@@ -136,7 +136,7 @@ final class SmallSteps {
     sinceTaking.values().removeIf(since -> since > RECENT_SECONDS);
     doubt *= Math.exp(-seconds / (4 * RECENT_SECONDS));
     backlogged = (backlogged + (behind ? 1 : 0)) / 2;
-    double stallSeconds = Math.max(0, commitSeconds - QUEUED_SECONDS);
+    double stallSeconds = Math.max(0, commitSeconds - QUICK_MOVE_SECONDS);
     Leave leave = laggards.next(expected, team, homes, backlogged > 0.5, stallSeconds, seconds);
     if (leave != null) {
       return leave;
@@ -155,7 +155,7 @@ final class SmallSteps {
     List<Step> steps = strained || stallSeconds > 0 ? round.takeAll() : List.of();
     lostSeconds += Math.max(0, 1 - forecast.pace() / pace) * seconds;
     boolean newcomer = steps.stream().anyMatch(it -> !work.seating().nodes().contains(it.to));
-    boolean pays = newcomer || lostSeconds >= stallSeconds;
+    boolean pays = (newcomer || lostSeconds >= stallSeconds) && !laggards.suspectsOne();
     proposed = strained && pays ? move(work.seating(), steps, homes) : null;
     return proposed;
   }
