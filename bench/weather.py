@@ -3,18 +3,20 @@
 
 record is one of lab/weather, or a path. It has the percentage of each machine's time that its host took, for every 2 s.
 A node is stopped for that share of each 40 ms. start is the second of the record to begin at, and first is the column of the first node.
-weather=0 is the control. With kill=N a node is lost after N seconds, and with back=N it returns with its disk N seconds later.
+weather=0 is the control. With slow=S the last node loses that share of its time throughout.
+With kill=N a node is lost after N seconds, and with back=N it returns with its disk N seconds later.
 load is a share of what the nodes could do together, on average, in this weather. With load=0 it measures the peak in this weather.
 With peak=0 it first measures the peak in calm. parallelism is four for each node unless it is given.
 """
 from lab import *
 
-o = options(load=0.8, seconds=240, record='hosts', start=0, first=0, weather=1, kill=0, back=0, nodes=8, cores=2, store_cores=4,
+o = options(load=0.8, seconds=240, record='hosts', start=0, first=0, weather=1, slow=0.0, kill=0, back=0, nodes=8, cores=2, store_cores=4,
             state_gb=6.0, parallelism=0, peak=0.0, settle=30, java='')
 if len(CORES) < o.nodes * o.cores + o.store_cores: sys.exit('it needs %d cores' % (o.nodes * o.cores + o.store_cores))
 TURN_S = 0.04
 record = [[int(n) / 100 for n in line.split(',')] for line in open(o.record if '/' in o.record else '%s/weather/%s.csv' % (HERE, o.record))]
 stolen = [[o.weather * row[(o.first + n) % len(row)] for n in range(o.nodes)] for row in record[o.start // 2:(o.start + o.seconds) // 2]]
+for row in stolen: row[-1] = o.slow or row[-1]
 if len(stolen) < o.seconds // 2: sys.exit('the record has only %d s' % (2 * len(record)))
 size = o.nodes * o.cores / 16
 lab = Lab('instant', o.java, store_cores=CORES[:-o.nodes * o.cores], keep_logs=False, disk_gb=6 * o.nodes + 5 * o.state_gb)
@@ -65,7 +67,7 @@ say('worst wait in each 10 s:', ' '.join('%.0f' % max(p.waits(t, t + 10), defaul
 say('worst wait until handled:', ' '.join('%.0f' % max((done - due for due, done, _ in p.lines if t <= due < t + 10), default=0) for t in tens))
 say('moves in each 10 s:', ' '.join('%d' % sum(t <= at < t + 10 for at in moves) for t in tens))
 say('busy cores:', ' '.join('%.1f' % (cpu.get(a, 0) / (ended - began)) for a in addresses))
-for t, text in lab.log(began, 'sick|failed')[:10]: say('%.0f %s' % (t - began, text[:90]))
+for t, text in lab.log(began, 'sick|failed|too slow')[:10]: say('%.0f %s' % (t - began, text[:90]))
 say(checked)
 handled = sum(began <= done < ended for _, done, _ in p.lines) * p.sample / (ended - began)
 fetched = sum(r[3] for r in lab.requests(began, ended) if r[2] == 'GET' and 'STATE' in r[4])
