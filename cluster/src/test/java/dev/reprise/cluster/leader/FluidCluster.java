@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.protocol.Ban;
 import dev.reprise.protocol.ControlMessage.Usage;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Seating;
@@ -63,6 +64,10 @@ final class FluidCluster implements SmallSteps.Homes {
   private final Random random;
   private final SmallSteps steps = new SmallSteps();
   private final Map<Member, Machine> machines = new HashMap<>();
+
+  /** The nodes that were left out, by when they may be tried again. */
+  private final Map<Long, Member> returns = new HashMap<>();
+
   private final double[] doneEvents;
   private final double[] doneSeconds;
   private final double[] busySeconds;
@@ -82,6 +87,7 @@ final class FluidCluster implements SmallSteps.Homes {
     double wander;
     double jitter;
     double stolen;
+    double health = 1;
 
     void nextSecond() {
       wander = 0.95 * wander + 0.012 * random.nextGaussian();
@@ -89,7 +95,7 @@ final class FluidCluster implements SmallSteps.Homes {
     }
 
     double speed() {
-      return (1 - stolen) * (1 + wander);
+      return health * (1 - stolen) * (1 + wander);
     }
   }
 
@@ -138,6 +144,10 @@ final class FluidCluster implements SmallSteps.Homes {
             .orElseThrow();
   }
 
+  void slow(Member node, double speed) {
+    machines.get(node).health = speed;
+  }
+
   void join(Member node) {
     team.add(node);
     machines.put(node, new Machine());
@@ -172,11 +182,20 @@ final class FluidCluster implements SmallSteps.Homes {
         finishMove(moving);
       }
       if (now % 1_000 == 0) {
+        if (returns.containsKey(now)) {
+          team.add(returns.remove(now));
+          nameHeirs();
+        }
         team.forEach(node -> machines.get(node).nextSecond());
         Workload work = meter.workload();
         if (balances && moving == null && work != null) {
           var remedy = steps.next(work, team, this, backlog > 0.1 * arriving, commitMillis / 1e3, 1);
           moving = remedy instanceof SmallSteps.Move move ? move.seating() : null;
+          if (remedy instanceof SmallSteps.Leave leave) {
+            returns.put(now + Math.max(30_000, Ban.untilTrialMillis(team.size())), leave.slow());
+            team.remove(leave.slow());
+            moving = new Dealing(plan, team, seats).inherited();
+          }
           moveAt = moving == null ? moveAt : now + commitMillis;
         }
       }

@@ -81,6 +81,37 @@ class SmallStepsTest {
     assertThat(balanced.moves).isLessThan(20);
   }
 
+  @ParameterizedTest
+  @CsvSource({"hosts,300,1.05", "lasting,0,1.25", "drift,0,1.05"})
+  void whereCommitsAreSlowMovesAreFewAndStillPay(String record, int from, double leastGain) {
+    double[] handled = new double[2];
+    for (int run = 0; run < 2; run++) {
+      FluidCluster cluster = cluster(1, 28, 64, 2);
+      cluster.commitMillis = 3_000;
+      cluster.balances = run == 0;
+      cluster.weather(record, from, 300);
+      cluster.run(300);
+      handled[run] = cluster.handled;
+      assertThat(cluster.moves).isLessThan(15);
+    }
+
+    assertThat(handled[0]).isGreaterThan(leastGain * handled[1]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 32})
+  void aSlowNodeIsLeftHoweverManyCoresItHasIdle(int cores) {
+    var cluster = new FluidCluster(7, Teams.nodes(4, cores), 4);
+    cluster.arriving = 2;
+    cluster.run(10);
+    Member slow = cluster.team.getLast();
+
+    cluster.slow(slow, 0.05);
+    cluster.run(15);
+
+    assertThat(cluster.seating.nodes()).doesNotContain(slow);
+  }
+
   /** The task has a hot key, or else a key whose few events are dear. */
   @ParameterizedTest
   @CsvSource({"8,32,true", "8,32,false", "4,4,true", "4,4,false", "3,6,false", "2,2,false"})
