@@ -7,6 +7,7 @@ import dev.reprise.protocol.Roster.Sickness;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.ProcessorWatch;
 import java.util.Collection;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,11 @@ enum Ailment {
         "it gets " + Math.round(100 * got) + "% of the processor time that it needs", false, got);
   }
 
+  /** Whether the store, and not the node, could be to blame. */
+  boolean restsOnTheStore() {
+    return this == CANNOT_WRITE || this == SLOW_UPLOADS;
+  }
+
   Sickness sickness(Checkup checkup) {
     return switch (this) {
       case FAILING_DISK -> disabled("it can't write to its folder", checkup.disk());
@@ -123,31 +129,33 @@ enum Ailment {
                   peers.stream()
                       .filter(it -> !it.processor().cores().equals(checkup.processor().cores()))
                       .toList());
-      case SLOW_DISK -> exceeds(SLOWER_WRITES, it -> millis(it.disk()), checkup, peers);
+      case SLOW_DISK -> isSlower(Checkup::disk, _ -> 1, checkup, peers);
       // A node that has much to upload is slow at each write, and none the worse for it.
       case SLOW_UPLOADS ->
-          exceeds(SLOWER_WRITES, it -> millis(it.store()), checkup, peers)
-              && exceeds(
-                  SLOWER_WRITES, it -> millis(it.store()) / (1 + it.uploads()), checkup, peers);
+          isSlower(Checkup::store, _ -> 1, checkup, peers)
+              && isSlower(Checkup::store, it -> 1 + it.uploads(), checkup, peers);
     };
+  }
+
+  /** Compares the least that its write can have taken with the most that the peers' can. */
+  private static boolean isSlower(
+      Function<Checkup, Checkup.Write> write,
+      ToDoubleFunction<Checkup> sharers,
+      Checkup own,
+      Collection<Checkup> peers) {
+    Checkup.Write its = write.apply(own);
+    double least = its.failure() == null ? its.millis() : Double.POSITIVE_INFINITY;
+    return least / sharers.applyAsDouble(own)
+        > SLOWER_WRITES
+            * median(it -> write.apply(it).mostMillis() / sharers.applyAsDouble(it), peers);
   }
 
   private static boolean starves(
       ToDoubleFunction<ProcessorShare> share, Checkup own, Collection<Checkup> peers) {
     ToDoubleFunction<Checkup> cost = it -> 1 / share.applyAsDouble(it.processor());
     return !peers.isEmpty()
-        && exceeds(SLOWER_PROCESSOR, cost, own, peers)
+        && cost.applyAsDouble(own) > SLOWER_PROCESSOR * median(cost, peers)
         && median(cost, peers) < 1 / STARVED;
-  }
-
-  private static double millis(Checkup.Write write) {
-    return write.failure() == null ? write.millis() : Double.POSITIVE_INFINITY;
-  }
-
-  /** Whether its cost is so many times the peers' median. */
-  private static boolean exceeds(
-      double times, ToDoubleFunction<Checkup> cost, Checkup own, Collection<Checkup> peers) {
-    return cost.applyAsDouble(own) > times * median(cost, peers);
   }
 
   private static double median(ToDoubleFunction<Checkup> cost, Collection<Checkup> peers) {

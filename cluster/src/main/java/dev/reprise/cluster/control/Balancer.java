@@ -147,8 +147,8 @@ final class Balancer {
     return Math.max(0, loads.getOrDefault(node.address(), 0.0)) / node.cores();
   }
 
-  /** Orders the next few moves among {@code nodes}. */
-  void balance(Collection<Member> nodes, long now) {
+  /** Orders the next few moves among {@code nodes}, if it {@code mayMove} any. */
+  void balance(Collection<Member> nodes, boolean mayMove, long now) {
     moves
         .entrySet()
         .removeIf(move -> now - move.getValue().at > MOVE_MILLIS && !isMoving(move.getKey()));
@@ -184,7 +184,7 @@ final class Balancer {
           node -> node.address().equals(ordered.move.from()) || node.equals(ordered.move.to()));
     }
     int most = Math.max(1, nodes.size() / NODES_A_MOVE);
-    while (heaviestFirst.size() > 1 && moves.size() < most) {
+    while (mayMove && heaviestFirst.size() > 1 && moves.size() < most) {
       Member heavy = heaviestFirst.removeFirst();
       Member light = heaviestFirst.getLast();
       boolean uneven = load(heavy) > HEAVY * mean && load(heavy) > STRAINED;

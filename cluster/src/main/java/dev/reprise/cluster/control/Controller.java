@@ -284,6 +284,7 @@ final class Controller {
               .filter(node -> balancedAt - node.joinedAt >= Placement.PROBATION_MILLIS)
               .map(node -> node.member)
               .toList(),
+          !health.isStoreAiling(),
           balancedAt);
     }
   }

@@ -130,6 +130,14 @@ final class Election {
         ping(known);
       }
     }
+    // A node is soon to be called cut off, which a few late or refused requests must not bring about.
+    if (term != null
+        && polls < MOST_POLLS
+        && context.storeSilentMillis() > SILENCE_MILLIS
+        && context.storeSilentMillis() < Context.STORE_SILENCE_MILLIS
+        && context.now() - polledAt >= BEAT_MILLIS) {
+      ping(term);
+    }
     if (context.now() - canvassedAt >= BEAT_MILLIS) {
       canvass();
     }

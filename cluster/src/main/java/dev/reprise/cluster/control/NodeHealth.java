@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * cluster, as of a sick one. So that only gets it a {@link Checkup}. If that looks bad, it takes
  * more, in rounds, beside a few witnesses, and is sick if it has an {@link Ailment} in all of them.
  * It earns its place back by passing as many, after a {@link Ban}. A verdict takes as long as one
- * on a silence does, and a round or the rest between checkups no longer.
+ * on a silence does, and a round or the rest between checkups no longer. One that rests on the
+ * store takes as many more rounds as {@link StoreHealth} needs to rule out bad luck.
  *
  * <p>A node whose tasks get next to no processor time holds up every pipeline on it, and is slow
  * even at its checkups. So its own {@link ProcessorWatch} is enough for that verdict.
@@ -61,6 +62,7 @@ final class NodeHealth {
   /** Who is in the present round, and what each has reported. */
   private final Map<Member, @Nullable Checkup> examined = new LinkedHashMap<>();
 
+  private final StoreHealth store = new StoreHealth();
   private final Patience patience;
   private long round;
   private long roundAt;
@@ -105,12 +107,24 @@ final class NodeHealth {
     return sick;
   }
 
+  /** As {@link StoreHealth#isAiling}. */
+  boolean isStoreAiling() {
+    return store.isAiling();
+  }
+
   /** Ends a round that is over. Returns the nodes of a new one, if it began one. */
   List<Member> tick(long now) {
+    store.tick(now);
     charts.forEach((node, chart) -> judgeProcessor(node, chart, now));
     if (examined.containsValue(null) && now - roundAt < SILENCE_MILLIS) {
       return List.of();
     }
+    examined.forEach((node, checkup) -> {
+      Chart chart = charts.get(node);
+      if (checkup != null && chart != null && chart.streak == 0 && chart.sickness == null) {
+        store.add(node, checkup.store(), now);
+      }
+    });
     examined.forEach((node, checkup) -> judge(node, checkup, now));
     examined.clear();
     if (charts.size() > 1) {
@@ -173,6 +187,11 @@ final class NodeHealth {
     if (chart.streak < ROUNDS_TO_JUDGE || now - chart.streakSince < patience.millis(SILENCE_MILLIS)) {
       return;
     }
+    if (ailment != null
+        && ailment.restsOnTheStore()
+        && store.explains(node, checkup.store(), chart.streak, charts.size())) {
+      return;
+    }
     chart.streak = 0;
     if (chart.sickness != null) {
       LOG.info("{} is well again", node);
@@ -200,6 +219,7 @@ final class NodeHealth {
   private void findSick(Member node, Chart chart, Sickness sickness, long now) {
     if (sickness.disables() || 2 * (sick().size() + 1) <= charts.size()) {
       fallSick(chart, sickness, now);
+      store.forget(node);
       LOG.warn("{} is sick, and takes no work: {}", node, sickness.why());
     }
   }

@@ -25,11 +25,11 @@ final class Laggards {
   private static final double BEARABLE_SECONDS = 2;
 
   /** A speed or a load that is this near another may well be the same. */
-  private static final double NEAR = 0.8;
+  static final double NEAR = 0.8;
 
   private final Map<Member, Double> lostSeconds = new HashMap<>();
 
-  /** By id, the tasks that were slow on a node which was left, and have not been quick since. */
+  /** By id, the tasks that were slow beside quick ones, or on a node that was left. */
   private final BitSet dear = new BitSet();
 
   private boolean suspects;
@@ -68,6 +68,9 @@ final class Laggards {
     for (int place = 0; place < paces.length; place++) {
       Member node = nodes.get(place);
       List<Integer> tasks = work.seating().tasksOf(node).stream().sorted().toList();
+      if (speeds.provesQuick(tasks)) {
+        tasks.stream().filter(task -> speeds.ofTask(task) < ProcessorShare.SLOW).forEach(dear::set);
+      }
       List<Integer> witnesses = tasks.stream().filter(task -> !dear.get(task)).toList();
       Member spare = spare(work.plan(), tasks, team, homes);
       double gain = 0;

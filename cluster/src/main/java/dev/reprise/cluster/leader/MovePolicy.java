@@ -263,18 +263,20 @@ final class MovePolicy {
   }
 
   private void giveUpSickNodes(Attempt attempt, History history, long now) {
-    boolean fit = true;
+    boolean holdsUp = false;
     for (Member node : attempt.members()) {
       Roster.Sickness sickness = context.roster().sickness(node);
-      fit &= sickness == null;
-      if (sickness != null
-          && !attempt.waitsOnlyForOthers(node, history)
-          && (now - fitAt > patienceWith(sickness)
-              || isQuickerToRestart(attempt, history, node, sickness))) {
+      // A restart would wait for the same store, or the same other nodes.
+      if (sickness == null || attempt.waitsOnlyForOthers(node, history)) {
+        continue;
+      }
+      holdsUp = true;
+      if (now - fitAt > patienceWith(sickness)
+          || isQuickerToRestart(attempt, history, node, sickness)) {
         attempt.close(Attempt.Outcome.failed(node + " was sick: " + sickness.why()));
       }
     }
-    fitAt = fit ? now : fitAt;
+    fitAt = holdsUp ? fitAt : now;
   }
 
   /**

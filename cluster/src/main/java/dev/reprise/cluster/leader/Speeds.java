@@ -119,6 +119,12 @@ final class Speeds {
         : tasks.stream().mapToDouble(task -> all.plus(ofTask[task], -1).speed()).max().orElse(1);
   }
 
+  /** Whether those of a node's tasks that are not slow do enough work to speak for it. */
+  boolean provesQuick(List<Integer> tasks) {
+    List<Integer> quick = tasks.stream().filter(task -> ofTask(task) > Laggards.NEAR).toList();
+    return effort(quick).usual > 2 * PRIOR_CORES;
+  }
+
   private Effort effort(List<Integer> tasks) {
     return tasks.stream().map(task -> ofTask[task]).reduce(Effort.PRIOR, (a, b) -> a.plus(b, 1));
   }

@@ -19,6 +19,9 @@ final class Bucket {
   long capacityBytes = Long.MAX_VALUE;
   boolean down;
 
+  /** The share of calls that it turns away, as a server that is too busy does. */
+  double refusedShare;
+
   /** While this is set, calls neither fail nor return. */
   boolean hangs;
 
@@ -36,6 +39,10 @@ final class Bucket {
 
   Bucket(String url) {
     this.url = url;
+  }
+
+  boolean refuses(Timeline time) {
+    return down || (refusedShare > 0 && time.chance(refusedShare));
   }
 
   /** Makes it hold just what the other does, and tells nobody. */

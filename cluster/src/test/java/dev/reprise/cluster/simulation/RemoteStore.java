@@ -140,7 +140,7 @@ class RemoteStore implements Store {
     while (bucket.hangs) {
       Fiber.suspend(resume -> host.after(1_000, resume));
     }
-    if (bucket.down || host.store.cutOff) {
+    if (bucket.refuses(time) || host.store.cutOff) {
       throw new IOException("the store can't be reached");
     }
     boolean flaky = bucket.flakiness > 0 && time.chance(bucket.flakiness);

@@ -78,6 +78,10 @@ final class SimulatedNode extends Host implements Environment {
   double processorShare;
 
   private int badLooks;
+  private long lateWriteMillis;
+
+  /** Whether any roster that it was sent has had a sick node. */
+  boolean heardOfSickness;
 
   SimulatedNode(World world, Member member) {
     super(world, member);
@@ -97,6 +101,10 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   void receive(Member from, ControlMessage message) {
+    heardOfSickness |=
+        message instanceof ControlMessage.Orders orders
+            && orders.roster() != null
+            && !orders.roster().sick().isEmpty();
     plane.receive(from, message);
   }
 
@@ -271,19 +279,27 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public void examine(Consumer<Checkup> done, Runnable failed) {
-    boolean refused = world.shared.down || store.cutOff || illness == Illness.CANNOT_WRITE;
+    boolean refused = store.cutOff || illness == Illness.CANNOT_WRITE;
     long storeMillis = time.between(10, 40) * (1 + uploadsUnderWay) + illness.uploadMillis();
+    for (int call = 0; call < 2; call++) { // A write and a deletion.
+      refused |= world.shared.refuses(time);
+      storeMillis += world.shared.stallMillis.applyAsLong(this, "cluster/checkup");
+    }
+    // A late write is put down as no quicker than the late one before it.
+    boolean late = storeMillis > 2_000;
+    long reported = late ? Math.max(2_000, lateWriteMillis) : storeMillis;
+    lateWriteMillis = late ? storeMillis : 0;
     var checkup =
         new Checkup(
             new ProcessorShare(
                 1, illness == Illness.SLOW_PROCESSOR ? 0.2 : time.between(70, 100) / 100.0, cores),
             new Checkup.Write(
                 illness == Illness.SLOW_DISK ? 2_000 : time.between(1, 30),
-                illness == Illness.FULL_DISK ? "no space left on device" : null),
+                illness == Illness.FULL_DISK ? "no space left on device" : null, false),
             new Checkup.Write(
-                Math.min(2_000, storeMillis), refused ? "the store can't be reached" : null),
+                reported, refused ? "the store can't be reached" : null, late),
             uploadsUnderWay);
-    long millis = Math.max(checkup.disk().millis(), checkup.store().millis());
+    long millis = Math.max(checkup.disk().millis(), Math.min(2_000, storeMillis));
     after(Math.max(1_000, millis), () -> done.accept(checkup));
   }
 

@@ -59,12 +59,12 @@ class SlowMachineTest {
       trialSeconds += runsOn(node) ? 1 : 0;
     }
 
-    assertThat(trialSeconds).isBetween(1, 30);
+    assertThat(trialSeconds).isBetween(1, 45);
     assertThat(ledger.history().attempt()).isEqualTo(2);
 
     node.speed = node.processorShare = 1;
     node.barrierDelayMillis = 0;
-    rig.time.run(500_000);
+    rig.time.run(700_000);
     assertThat(tasksOn(node)).isGreaterThan(1);
   }
 

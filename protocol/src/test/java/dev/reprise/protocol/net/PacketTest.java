@@ -182,8 +182,8 @@ class PacketTest {
                     1,
                     new Checkup(
                         new ProcessorShare(1, 0.5, "0-3"),
-                        new Checkup.Write(1, null),
-                        new Checkup.Write(2, "no"),
+                        new Checkup.Write(1, null, true),
+                        new Checkup.Write(2, "no", false),
                         3),
                     new ProcessorWatch.Reading(0.1, "0-3", 900)),
                 false,
