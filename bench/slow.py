@@ -8,7 +8,7 @@ With weather=W and slow=0, every node is stopped as lab/weather/hosts.csv says, 
 """
 from lab import *
 
-o = options(nodes=28, store_cores=4, parallelism=64, slow=0.95, turn=0.2, idle=0.15, weather=0.0, victim='worker', warm=35, seconds=80, grace=20,
+o = options(nodes=24, store_cores=4, parallelism=48, slow=0.95, turn=0.2, idle=0.15, weather=0.0, victim='worker', warm=60, seconds=80, grace=20,
             without=25, store_ms=700, epoch='10s', java='')
 if len(CORES) < o.nodes + o.store_cores: sys.exit('it needs %d cores' % (o.nodes + o.store_cores))
 record = [[int(n) / 100 for n in line.split(',')] for line in open(HERE + '/weather/hosts.csv')]
@@ -21,8 +21,9 @@ if o.victim == 'leader':  # The controller would otherwise lead too.
 p = Pipeline(lab, 'wide', o.parallelism, o.parallelism, busy=50_000 * o.nodes, sample=4999, more=('--retention', '2s', '--epoch', o.epoch))
 if o.victim == 'leader': lab.cli('drain', first, '--undo')
 p.rate(2e6 * o.nodes)
+time.sleep(o.warm - 15)
 lab.http('delay?set=%d,%d,400' % (.9 * o.store_ms, 1.1 * o.store_ms))
-time.sleep(o.warm)
+time.sleep(15)
 leader = lab.json('status', 'wide')[0]['leader']
 controller = next(it['address'] for it in lab.json('nodes') if it['controller'])
 victim = dict(leader=leader, controller=controller).get(o.victim) or next(a for a in reversed(addresses) if a not in (leader, controller))
@@ -59,11 +60,11 @@ p.rate(0)
 checked = p.check(2).split(',')[0]  # The backlog has no end, so most of it is never read.
 speed = lambda start, end: sum(start <= done < end for _, done, _ in p.lines) * p.sample / (end - start)
 during = lambda pattern: [(t, text) for t, text in lab.log(began, pattern) if t < ended]
-for t, text in during('sick,|well again|failed|too slow')[:10]: say('%.1f %s' % (t - began, text.replace('127.0.0.1:', '')[:120]))
+for t, text in during('sick,|well again|Attempt .* (failed|ended)|too slow')[:10]: say('%.1f %s' % (t - began, re.sub(r'127.0.0.1:|\[.*\]', '', text)[:130]))
 say('thousands a second, by 5 s:', ' '.join('%.0f' % (speed(t, t + 5) / 1e3) for t in range(int(began) - 10, int(last) - 4, 5)))
 say('moves at', ' '.join('%.0f' % (t - began) for t, _ in during('of wide moves tasks')))
 say(checked)
 slowed = speed(began + o.grace * (o.slow > 0), ended)
 usual = speed(last - o.without, last) if o.slow else speed(began - 10, began)
 say('moves=%d restarts=%d events_per_s=%.0f %s_per_s=%.0f kept_share=%.2f' % (
-    len(during('of wide moves tasks')), len(during('Attempt .* starts')), slowed, 'without' if o.slow else 'calm', usual, slowed / usual))
+    len(during('of wide moves tasks')), len(during('Attempt .* starts')), slowed, 'without' if o.slow else 'calm', usual, slowed / max(1, usual)))

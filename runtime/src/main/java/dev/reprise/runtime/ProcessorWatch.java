@@ -62,8 +62,8 @@ public final class ProcessorWatch {
   private final String cores;
   private final Deque<Totals> window = new ArrayDeque<>();
 
-  /** The times of the bad looks that were confirmed, since the start of any slow spell. */
-  private final Deque<Long> confirmed = new ArrayDeque<>();
+  /** The starts of the bad looks that were confirmed, in the window or in the present spell. */
+  private final Deque<Totals> confirmed = new ArrayDeque<>();
 
   private long slowSince;
   private long restsUntil;
@@ -106,15 +106,17 @@ public final class ProcessorWatch {
     boolean slow = now.isSlowSince(start);
     if (!slow || confirmed.size() < SURE_LOOKS) {
       slowSince = start.nanos;
-      confirmed.removeIf(at -> at - slowSince <= 0);
+      confirmed.removeIf(look -> look.nanos - slowSince < 0);
     }
     if (confirmed.size() < SURE_LOOKS && now.isSlowSince(before) && spinsSlowly(now.nanos)) {
-      confirmed.add(now.nanos);
+      confirmed.add(before);
     }
-    long slowNanos = slow && confirmed.size() >= SURE_LOOKS ? now.nanos - slowSince : 0;
-    return now.askedSince(start) > 0
-        ? new Reading(now.gotSince(start), cores, NANOSECONDS.toMillis(slowNanos))
-        : null;
+    if (!slow || confirmed.size() < SURE_LOOKS) {
+      return now.askedSince(start) > 0 ? new Reading(now.gotSince(start), cores, 0) : null;
+    }
+    // The window may have begun before the spell did.
+    Totals first = confirmed.getFirst().nanos - start.nanos > 0 ? confirmed.getFirst() : start;
+    return new Reading(now.gotSince(first), cores, NANOSECONDS.toMillis(now.nanos - slowSince));
   }
 
   private boolean spinsSlowly(long now) {

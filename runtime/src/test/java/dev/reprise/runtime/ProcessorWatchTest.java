@@ -9,6 +9,7 @@ class ProcessorWatchTest implements ProcessorWatch.Process {
   private Totals totals = new Totals(0, 0, 0);
   private double spinGets = 1;
   private int spins;
+  private ProcessorWatch.Reading reading;
   private final ProcessorWatch watch = new ProcessorWatch("0", this);
 
   @Override
@@ -24,7 +25,6 @@ class ProcessorWatchTest implements ProcessorWatch.Process {
 
   /** Has the tasks hold a carrier throughout, and returns how long it has been slow at the end. */
   private long busy(int looks, long millisEach, double got) {
-    long slowMillis = 0;
     for (int look = 0; look < looks; look++) {
       long nanos = millisEach * 1_000_000;
       totals =
@@ -32,18 +32,19 @@ class ProcessorWatchTest implements ProcessorWatch.Process {
               totals.nanos() + nanos,
               totals.askedNanos() + nanos,
               totals.usedNanos() + (long) (got * nanos));
-      slowMillis = watch.look().slowMillis();
+      reading = watch.look();
     }
-    return slowMillis;
+    return reading.slowMillis();
   }
 
   @Test
-  void aStarvedProcessKnowsItWithinTwoSecondsAndKnowsWhenThatIsOver() {
+  void aStarvedProcessKnowsItWithinItsWindowAndKnowsWhenThatIsOver() {
     assertThat(busy(20, 250, 1)).isZero();
     assertThat(spins).isZero();
 
     spinGets = 0.05;
-    assertThat(busy(7, 250, 0.05)).isGreaterThanOrEqualTo(1_500);
+    assertThat(busy(5, 250, 0.05)).isEqualTo(1_500);
+    assertThat(reading.got()).isEqualTo(0.05);
     assertThat(busy(20, 250, 0.05)).isGreaterThanOrEqualTo(6_500);
     assertThat(spins).isLessThanOrEqualTo(4);
 

@@ -291,7 +291,6 @@ final class MovePolicy {
         (double) tasks * seating.nodes().size() / seating.places().size();
     return sickness.speed() > 0
         && tasks > 1
-        && !Boolean.getBoolean("patient")
         && 1_000 * shares / sickness.speed() > attempt.uncommittedMillis(history) + RESTART_MILLIS;
   }
 

@@ -1,0 +1,45 @@
+# Slow machines, and moves that pay
+
+## The problem
+
+[On 64 machines](where-the-time-goes.md), one very slow node held the pipeline to a quarter of its speed, and tasks moved at 41 of 45 barriers.
+
+## What was chosen
+
+| Question | Options | Choice |
+|---|---|---|
+| What shows that a node is starved | Checkups; its tasks' time for an event; or the processor time that they get | The last, from two counters at each tick. Checkups took 8 to 31 s. Time for an event is also high with new code or cold caches, so it must never cost a restart. |
+| Code that blocks on its carrier | It looks starved by those counters | A busy thread must fare no better, three times. |
+| Over what time | Bad looks in a row; or a window | A window of 1.5 s. A host that allowed bursts broke every run of looks, and the verdict took 31 s. |
+| Who judges | Each leader; or the controller | The controller, so that the verdict serves every pipeline and outlasts a slow leader. |
+| A move or a restart | Restart below a tenth of the speed; or compare the two | Compare. A barrier must pass a second's work at the node's speed, and a restart repeats the open epoch. A node with one task is always moved. |
+| A node that gets its time and is slow anyway | Let small steps take its last task; or leave it as for a drain | Leave it, by `Laggards`. That renames its heirs, brings in a spare and hands over its pipelines. It replaces the exchange. |
+| When a node returns | After 15 s; or once its absence has cost as much as a failed trial | The second, which is 4.5 s for each node, and doubles. It then gets one task, as a new node does. |
+| When a move pays | See below | Once not moving has cost as much as the move's stall. |
+
+## When a move pays
+
+These are from `FluidCluster`, with commits of 3 s of which 2.2 s stall everything. Each cell has the throughput of a backlog, in percent of calm machines, and the moves in 200 to 300 s, as a mean of two seeds.
+
+| Policy | `hosts`, 64 nodes | `hosts`, 28 | `spells`, 64 | `lasting`, 64 | Calm, 64 |
+|---|---|---|---|---|---|
+| No moves | 49.8 | 53.1 | 37.9 | 44.5 | 90.9 |
+| Release 0.7.0 | 38.7, 42 | 51.1, 37 | 27.5, 52 | 52.4, 23 | 76.8, 12 |
+| If the fall in the highest load, times 30 s, exceeds the stall | 38.7, 42 | 51.0, 38 | 27.5, 52 | | 90.9, 0 |
+| The same, with steps only from the most loaded node | 37.2, 44 | 49.3, 41 | 27.4, 52 | | 90.9, 0 |
+| Once the highest load has cost as much as the stall | 48.5, 20 | 56.2, 20 | 34.5, 28 | | 89.9, 1 |
+| **The same, by the eighth power of all the loads** | 50.1, 9 | 59.0, 10 | 37.3, 17 | 60.5, 5 | 90.9, 0 |
+| The same, for changes that three readings show | 51.2, 7 | 59.3, 8 | 36.9, 15 | 63.9, 3 | 90.9, 0 |
+
+Our first guess was that only the most loaded node should count. It gained nothing, since among 64 some node is always far the highest, and is another by the time that the move is done. With such a stall, moves at best match holding still in changing weather on 64 nodes, and gain where differences last.
+
+## Short spells are not mended
+
+Spells of 2 to 4 s still cost more with moves than without. Both mends that we tried cost the measured weather more than we would give. These are seconds of backlog at p99, on eight nodes with quick commits.
+
+| Policy | `hosts` at 70% | `spells` at 80% | `flicker` |
+|---|---|---|---|
+| No moves | 16.0 | 51.1 | 31.9 |
+| As it is | 3.3 | 10.2 | 37.2 |
+| Begin by believing a third of a change | 4.2 | 10.2 | 32.9 |
+| Count a change once four readings show it | 5.4 | 15.7 | 35.8 |
