@@ -130,7 +130,8 @@ final class Election {
         ping(known);
       }
     }
-    // A node is soon to be called cut off, which a few late or refused requests must not bring about.
+    // A node is soon to be called cut off, which a few late or refused requests must not bring
+    // about.
     if (term != null
         && polls < MOST_POLLS
         && context.storeSilentMillis() > SILENCE_MILLIS

@@ -184,7 +184,8 @@ final class NodeHealth {
     boolean bad = ailment != null || ((alone || peers.isEmpty()) && Ailment.anySign(checkup));
     chart.streakSince = chart.streak == 0 ? roundAt : chart.streakSince;
     chart.streak = bad == (chart.sickness == null) ? chart.streak + 1 : 0;
-    if (chart.streak < ROUNDS_TO_JUDGE || now - chart.streakSince < patience.millis(SILENCE_MILLIS)) {
+    if (chart.streak < ROUNDS_TO_JUDGE
+        || now - chart.streakSince < patience.millis(SILENCE_MILLIS)) {
       return;
     }
     if (ailment != null

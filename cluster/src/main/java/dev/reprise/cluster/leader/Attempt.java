@@ -455,7 +455,9 @@ final class Attempt {
     wanted = captures.wanted();
     boolean committed = history.lastEpoch() == openEpoch - 1;
     if (history.committedAttempt() == number) {
-      if (barrier != null && history.lastEpoch() == barrier.epoch() && lastCommit < barrier.epoch()) {
+      if (barrier != null
+          && history.lastEpoch() == barrier.epoch()
+          && lastCommit < barrier.epoch()) {
         long millis = context.env.wallMillis() - openedAtWall;
         commitMillisBefore = lastCommitMillis == 0 ? millis : lastCommitMillis;
         lastCommitMillis = millis;

@@ -281,14 +281,14 @@ final class MovePolicy {
 
   /**
    * A barrier must pass what is queued for a slow node, at that node's speed. With a usual share of
-   * the tasks, that was a second's work. A node with one task is on trial, which must cost no restart.
+   * the tasks, that was a second's work. A node with one task is on trial, which must cost no
+   * restart.
    */
   private static boolean isQuickerToRestart(
       Attempt attempt, History history, Member node, Roster.Sickness sickness) {
     Seating seating = attempt.seating();
     int tasks = seating.tasksOf(node).size();
-    double shares =
-        (double) tasks * seating.nodes().size() / seating.places().size();
+    double shares = (double) tasks * seating.nodes().size() / seating.places().size();
     return sickness.speed() > 0
         && tasks > 1
         && 1_000 * shares / sickness.speed() > attempt.uncommittedMillis(history) + RESTART_MILLIS;

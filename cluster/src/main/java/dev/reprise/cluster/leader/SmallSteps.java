@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * <p>A task that moves does nothing until its epoch has committed, and soon stops all the others.
  * So where commits are slow, a move also waits until not moving has cost as much as that stall.
  *
- * <p>journal/balancing-by-small-steps.md and journal/slow-machines.md have the figures behind each constant.
+ * <p>journal/balancing-by-small-steps.md and journal/slow-machines.md have the figures behind each
+ * constant.
  */
 final class SmallSteps {
   private static final Logger LOG = LoggerFactory.getLogger(SmallSteps.class);
@@ -126,7 +127,12 @@ final class SmallSteps {
    * @param seconds since the last call
    */
   @Nullable Remedy next(
-      Workload work, List<Member> team, Homes homes, boolean behind, double commitSeconds, double seconds) {
+      Workload work,
+      List<Member> team,
+      Homes homes,
+      boolean behind,
+      double commitSeconds,
+      double seconds) {
     Workload expected = outlook.expected(work);
     if (!work.seating().equals(seating)) {
       noteMove(work.seating());

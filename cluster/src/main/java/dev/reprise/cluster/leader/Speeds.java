@@ -111,7 +111,10 @@ final class Speeds {
     return effort(tasks).speed();
   }
 
-  /** As {@link #ofTasks}, leaving out the task that speaks most against the node, if it is one of several. */
+  /**
+   * As {@link #ofTasks}, leaving out the task that speaks most against the node, if it is one of
+   * several.
+   */
   double withoutTheSlowest(List<Integer> tasks) {
     Effort all = effort(tasks);
     return tasks.size() < 2

@@ -189,7 +189,8 @@ final class FluidCluster implements SmallSteps.Homes {
         team.forEach(node -> machines.get(node).nextSecond());
         Workload work = meter.workload();
         if (balances && moving == null && work != null) {
-          var remedy = steps.next(work, team, this, backlog > 0.1 * arriving, commitMillis / 1e3, 1);
+          var remedy =
+              steps.next(work, team, this, backlog > 0.1 * arriving, commitMillis / 1e3, 1);
           moving = remedy instanceof SmallSteps.Move move ? move.seating() : null;
           if (remedy instanceof SmallSteps.Leave leave) {
             returns.put(now + Math.max(30_000, Ban.untilTrialMillis(team.size())), leave.slow());

@@ -295,9 +295,9 @@ final class SimulatedNode extends Host implements Environment {
                 1, illness == Illness.SLOW_PROCESSOR ? 0.2 : time.between(70, 100) / 100.0, cores),
             new Checkup.Write(
                 illness == Illness.SLOW_DISK ? 2_000 : time.between(1, 30),
-                illness == Illness.FULL_DISK ? "no space left on device" : null, false),
-            new Checkup.Write(
-                reported, refused ? "the store can't be reached" : null, late),
+                illness == Illness.FULL_DISK ? "no space left on device" : null,
+                false),
+            new Checkup.Write(reported, refused ? "the store can't be reached" : null, late),
             uploadsUnderWay);
     long millis = Math.max(checkup.disk().millis(), Math.min(2_000, storeMillis));
     after(Math.max(1_000, millis), () -> done.accept(checkup));
