@@ -51,28 +51,27 @@ public final class ProcessorWatch {
     }
   }
 
-  interface Process {
+  interface Observed {
     Totals totals();
 
     /** The share of a core that a busy thread gets now. */
     double spin();
   }
 
-  private final Process process;
+  private final Observed process;
   private final String cores;
   private final Deque<Totals> window = new ArrayDeque<>();
 
   /** The starts of the bad looks that were confirmed, in the window or in the present spell. */
   private final Deque<Totals> confirmed = new ArrayDeque<>();
 
-  private long slowSince;
   private long restsUntil;
 
   /** {@code cores} is as {@link ProcessorShare#cores}. */
   public ProcessorWatch(String cores) {
     this(
         cores,
-        new Process() {
+        new Observed() {
           @Override
           public Totals totals() {
             return new Totals(
@@ -86,11 +85,11 @@ public final class ProcessorWatch {
         });
   }
 
-  ProcessorWatch(String cores, Process process) {
+  ProcessorWatch(String cores, Observed process) {
     this.cores = cores;
     this.process = process;
     window.add(process.totals());
-    slowSince = restsUntil = window.getLast().nanos;
+    restsUntil = window.getLast().nanos;
   }
 
   /** Null if the tasks have lately asked for nothing. It may block for a moment. */
@@ -105,8 +104,8 @@ public final class ProcessorWatch {
     window.addFirst(start);
     boolean slow = now.isSlowSince(start);
     if (!slow || confirmed.size() < SURE_LOOKS) {
-      slowSince = start.nanos;
-      confirmed.removeIf(look -> look.nanos - slowSince < 0);
+      long from = start.nanos;
+      confirmed.removeIf(look -> look.nanos - from < 0);
     }
     if (confirmed.size() < SURE_LOOKS && now.isSlowSince(before) && spinsSlowly(now.nanos)) {
       confirmed.add(before);
@@ -115,8 +114,9 @@ public final class ProcessorWatch {
       return now.askedSince(start) > 0 ? new Reading(now.gotSince(start), cores, 0) : null;
     }
     // The window may have begun before the spell did.
-    Totals first = confirmed.getFirst().nanos - start.nanos > 0 ? confirmed.getFirst() : start;
-    return new Reading(now.gotSince(first), cores, NANOSECONDS.toMillis(now.nanos - slowSince));
+    Totals onset = confirmed.getFirst();
+    double got = now.gotSince(onset.nanos - start.nanos > 0 ? onset : start);
+    return new Reading(got, cores, NANOSECONDS.toMillis(now.nanos - onset.nanos));
   }
 
   private boolean spinsSlowly(long now) {

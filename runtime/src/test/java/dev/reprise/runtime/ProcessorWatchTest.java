@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.runtime.ProcessorWatch.Totals;
 import org.junit.jupiter.api.Test;
 
-class ProcessorWatchTest implements ProcessorWatch.Process {
+class ProcessorWatchTest implements ProcessorWatch.Observed {
   private Totals totals = new Totals(0, 0, 0);
   private double spinGets = 1;
   private int spins;
@@ -43,7 +43,7 @@ class ProcessorWatchTest implements ProcessorWatch.Process {
     assertThat(spins).isZero();
 
     spinGets = 0.05;
-    assertThat(busy(5, 250, 0.05)).isEqualTo(1_500);
+    assertThat(busy(6, 250, 0.05)).isEqualTo(1_500);
     assertThat(reading.got()).isEqualTo(0.05);
     assertThat(busy(20, 250, 0.05)).isGreaterThanOrEqualTo(6_500);
     assertThat(spins).isLessThanOrEqualTo(4);

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * cluster, as of a sick one. So that only gets it a {@link Checkup}. If that looks bad, it takes
  * more, in rounds, beside a few witnesses, and is sick if it has an {@link Ailment} in all of them.
  * It earns its place back by passing as many, after a {@link Ban}. A verdict takes as long as one
- * on a silence does, and a round or the rest between checkups no longer. One that rests on the
+ * on a silence does, and a round no longer. One that rests on the
  * store takes as many more rounds as {@link StoreHealth} needs to rule out bad luck.
  *
  * <p>A node whose tasks get next to no processor time holds up every pipeline on it, and is slow
@@ -39,12 +39,13 @@ final class NodeHealth {
   private static final int ROUNDS_TO_JUDGE = 3;
   private static final int MOST_A_ROUND = 32;
   private static final int WITNESSES = 4;
+  private static final int MOST_RESTS = 4;
   private static final long FIRST_WAIT_MILLIS = 15_000;
 
   private static final class Chart {
     boolean troubled;
     ProcessorWatch.@Nullable Reading processor;
-    long examinedAt = -SILENCE_MILLIS;
+    long examinedAt = -MOST_RESTS * SILENCE_MILLIS;
 
     /** How many rounds in a row have spoken for a change of verdict, and since when. */
     int streak;
@@ -139,7 +140,10 @@ final class NodeHealth {
 
   private void choose(long now) {
     List<Map.Entry<Member, Chart>> due = new ArrayList<>(charts.entrySet());
-    due.removeIf(entry -> !due(entry.getValue(), now));
+    // Trouble that many nodes share, such as a wide backlog, says little about any one of them.
+    long troubled = charts.values().stream().filter(chart -> chart.troubled).count();
+    long rest = SILENCE_MILLIS * Math.clamp(troubled / (2 * WITNESSES), 1, MOST_RESTS);
+    due.removeIf(entry -> !due(entry.getValue(), rest, now));
     due.sort(
         Comparator.comparing((Map.Entry<Member, Chart> entry) -> entry.getValue().streak == 0)
             .thenComparingLong(entry -> entry.getValue().examinedAt));
@@ -153,9 +157,9 @@ final class NodeHealth {
     }
   }
 
-  private static boolean due(Chart chart, long now) {
+  private static boolean due(Chart chart, long restMillis, long now) {
     return chart.streak > 0
-        || (now - chart.examinedAt >= SILENCE_MILLIS
+        || (now - chart.examinedAt >= restMillis
             && (chart.sickness == null ? chart.troubled : !chart.ban.holds(now)));
   }
 

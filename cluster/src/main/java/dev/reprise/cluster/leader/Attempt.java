@@ -136,8 +136,7 @@ final class Attempt {
 
   private long openEpoch;
   private long lastCommit;
-  private long lastCommitMillis;
-  private long commitMillisBefore;
+  private long lastCommitMillis = -1;
   private long openedAtWall;
   private long closedStartWall;
 
@@ -330,9 +329,14 @@ final class Attempt {
     return history.lastEpoch() < openEpoch - 1 && !checkpoints.awaited().contains(node);
   }
 
-  /** How long an epoch takes from its barrier to its commit, by the quicker of the last two. */
-  long commitMillis() {
-    return Math.min(lastCommitMillis, commitMillisBefore);
+  /** How long its last epoch took from its barrier to its commit, or -1 if none has committed. */
+  long lastCommitMillis() {
+    return lastCommitMillis;
+  }
+
+  /** For how long an epoch has been waiting to commit since its barrier, or 0. */
+  long committingMillis(History history) {
+    return history.lastEpoch() < openEpoch - 1 ? context.env.wallMillis() - openedAtWall : 0;
   }
 
   /** For how long its tasks have done what a restart would do again. */
@@ -458,9 +462,7 @@ final class Attempt {
       if (barrier != null
           && history.lastEpoch() == barrier.epoch()
           && lastCommit < barrier.epoch()) {
-        long millis = context.env.wallMillis() - openedAtWall;
-        commitMillisBefore = lastCommitMillis == 0 ? millis : lastCommitMillis;
-        lastCommitMillis = millis;
+        lastCommitMillis = Math.max(0, context.env.wallMillis() - openedAtWall);
       }
       lastCommit = history.lastEpoch();
     }

@@ -83,7 +83,8 @@ final class Laggards {
       double lost = lostSeconds.getOrDefault(node, 0.0) + (gain - (1 - NEAR)) * seconds;
       lostSeconds.put(node, Math.max(0, lost));
       suspects |= gain > 1 - NEAR;
-      if (lost >= BEARABLE_SECONDS + stallSeconds) {
+      // The slower the pipeline is now, the less it loses by standing still.
+      if (lost >= BEARABLE_SECONDS + (1 - gain) * stallSeconds) {
         lostSeconds.clear();
         tasks.forEach(dear::set);
         return new SmallSteps.Leave(node, spare);

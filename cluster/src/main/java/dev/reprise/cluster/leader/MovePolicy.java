@@ -77,6 +77,9 @@ final class MovePolicy {
   private long fitAt;
   private long leaderFitAt;
 
+  /** From a barrier to its commit. The first may well be slow, and code is still being compiled. */
+  private long commitMillis = 5_000;
+
   private long targetRoster;
   private @Nullable Seating seated;
   private SmallSteps.@Nullable Move step;
@@ -202,17 +205,26 @@ final class MovePolicy {
     Workload work = attempt.meter.workload();
     scale.observe(attempt, history, work);
     step = null;
-    if (work != null && reason == null && attempt.canMove() && !attempt.isMoving()) {
+    commitMillis = attempt.lastCommitMillis() < 0 ? commitMillis : attempt.lastCommitMillis();
+    if (work != null && reason == null && attempt.canMove() && !attempt.isMoving() && !inputHasEnded(attempt, work.plan())) {
       List<Member> team = seater.team(history, attempt.seating(), weight.width(work.plan()));
       boolean behind = attempt.gauges().stream().anyMatch(OperatorGauge::behind);
       double seconds = Math.min(passedMillis, 2 * MEASURE_MILLIS) / 1e3;
-      switch (steps.next(work, team, heirs, behind, attempt.commitMillis() / 1e3, seconds)) {
+      double commitSeconds = Math.max(commitMillis, attempt.committingMillis(history)) / 1e3;
+      switch (steps.next(work, team, heirs, behind, commitSeconds, seconds)) {
         case SmallSteps.Move move -> step = move;
         case SmallSteps.Leave it ->
             context.placement.leaveOut(pipeline, it.slow(), it.spare(), team.size(), context.now());
         case null -> {}
       }
     }
+  }
+
+  /** The work that is left is too short, and too unlike the last, for a move to pay. */
+  private static boolean inputHasEnded(Attempt attempt, Plan plan) {
+    return attempt.gauges().stream()
+        .filter(gauge -> plan.isSource(gauge.operator()))
+        .allMatch(gauge -> gauge.watermark() == Long.MAX_VALUE && !gauge.live() && !gauge.behind());
   }
 
   void receive(Member from, ControlMessage.Warmed answer, Attempt attempt) {

@@ -26,8 +26,9 @@ import org.slf4j.LoggerFactory;
  * never. Then steps are taken while they have a gap, and all is measured again. A node that must
  * give back what it has just taken shows that the noise is greater than was thought.
  *
- * <p>A task that moves does nothing until its epoch has committed, and soon stops all the others.
+ * <p>A keyed task that moves waits until its epoch has committed, and soon stops all the others.
  * So where commits are slow, a move also waits until not moving has cost as much as that stall.
+ * Until then only sources move, which costs less.
  *
  * <p>journal/balancing-by-small-steps.md and journal/slow-machines.md have the figures behind each
  * constant.
@@ -58,6 +59,9 @@ final class SmallSteps {
 
   /** What is queued hides most of a move this short, and the bearable strain pays for the rest. */
   private static final double QUICK_MOVE_SECONDS = 1;
+
+  /** A keyed task that moves must then read its state, which takes longer than writing it did. */
+  private static final double KEYED_STALLS = 3;
 
   /** A task with less than this share of the mean cost is not worth a move. */
   private static final double LEAST_SIZE = 0.1;
@@ -95,8 +99,8 @@ final class SmallSteps {
   /** What to do about a strained node. */
   sealed interface Remedy {}
 
-  /** A better seating, and the node that it relieves most. */
-  record Move(Seating seating, Member relieved, String why) implements Remedy {}
+  /** A better seating, the node that it relieves most, and whether any keyed task moves. */
+  record Move(Seating seating, Member relieved, boolean keyed, String why) implements Remedy {}
 
   /** A node is to leave all its tasks to their heirs, or to a spare if it has one. */
   record Leave(Member slow, @Nullable Member spare) implements Remedy {}
@@ -112,8 +116,11 @@ final class SmallSteps {
   private @Nullable Move proposed;
   private double doubt;
 
-  /** What the steps that were not taken since the last move would have saved. */
-  private double lostSeconds;
+  /** The seconds that steps of sources would have saved, since any task last moved. */
+  private double lostBySources;
+
+  /** What steps of keyed tasks would have saved beyond that, since one last moved. */
+  private double lostByKeyed;
 
   /** The share of the last second or two for which input has had a backlog. */
   private double backlogged;
@@ -142,8 +149,9 @@ final class SmallSteps {
     sinceTaking.values().removeIf(since -> since > RECENT_SECONDS);
     doubt *= Math.exp(-seconds / (4 * RECENT_SECONDS));
     backlogged = (backlogged + (behind ? 1 : 0)) / 2;
-    double stallSeconds = Math.max(0, commitSeconds - QUICK_MOVE_SECONDS);
-    Leave leave = laggards.next(expected, team, homes, backlogged > 0.5, stallSeconds, seconds);
+    double stall = Math.max(0, commitSeconds - QUICK_MOVE_SECONDS);
+    double keyedStall = KEYED_STALLS * stall;
+    Leave leave = laggards.next(expected, team, homes, backlogged > 0.5, keyedStall, seconds);
     if (leave != null) {
       return leave;
     }
@@ -156,17 +164,27 @@ final class SmallSteps {
       strains.put(node, Math.clamp(strains.getOrDefault(node, 0.0) + added, 0, BEARABLE));
     }
     LOG.atDebug().log(() -> round.describe(strains));
-    boolean strained = strains.containsValue(BEARABLE);
+    boolean due = strains.containsValue(BEARABLE) && !laggards.suspectsOne();
     double pace = forecast.pace();
-    List<Step> steps = strained || stallSeconds > 0 ? round.takeAll() : List.of();
-    lostSeconds += Math.max(0, 1 - forecast.pace() / pace) * seconds;
+    List<Step> steps = due || stall > 0 ? round.takeAll() : List.of();
     boolean newcomer = steps.stream().anyMatch(it -> !work.seating().nodes().contains(it.to));
-    boolean pays = (newcomer || lostSeconds >= stallSeconds) && !laggards.suspectsOne();
-    proposed = strained && pays ? move(work.seating(), steps, homes) : null;
+    if (stall > 0) {
+      var lighter = new LoadForecast(expected, team, WEIGHT_OF_WAITING * backlogged);
+      List<Step> ofSources = new Round(work.plan(), lighter, team, homes).ofSources().takeAll();
+      lostBySources += Math.max(0, 1 - lighter.pace() / pace) * seconds;
+      lostByKeyed += Math.max(0, (lighter.pace() - forecast.pace()) / pace) * seconds;
+      if (lostByKeyed < keyedStall && !(newcomer && ofSources.isEmpty())) {
+        steps = newcomer || lostBySources >= stall ? ofSources : List.of();
+      }
+    }
+    proposed = due ? move(work.seating(), steps, homes) : null;
     return proposed;
   }
 
   private void noteMove(Seating next) {
+    if (proposed == null || !proposed.seating.equals(next) || proposed.keyed) {
+      lostByKeyed = 0;
+    }
     if (seating != null && proposed != null && proposed.seating.equals(next)) {
       doubt += sinceTaking.containsKey(proposed.relieved) ? (MOST_DOUBT - doubt) / 3 : 0;
       for (Member node : next.nodes()) {
@@ -177,7 +195,7 @@ final class SmallSteps {
     }
     seating = next;
     strains.clear();
-    lostSeconds = 0;
+    lostBySources = 0;
   }
 
   /** Takes all of a round's steps, but for those whose heirs must first be warmed. */
@@ -202,6 +220,7 @@ final class SmallSteps {
     return new Move(
         new Seating(nodes, owners.stream().map(nodes::indexOf).toList()),
         first.from,
+        steps.stream().anyMatch(step -> step.price == Price.WARM),
         from.nodes().contains(first.to)
             ? first.from + " had more than its share"
             : "more nodes became available");
@@ -277,6 +296,12 @@ final class SmallSteps {
      */
     private boolean hasRoom(Member node) {
       return !givers.contains(node) && 2 * gained.getOrDefault(node, 0.0) <= forecast.load(node);
+    }
+
+    /** Leaves the keyed tasks where they are. */
+    Round ofSources() {
+      prices.values().removeIf(price -> price != Price.SOURCE);
+      return this;
     }
 
     List<Step> takeAll() {

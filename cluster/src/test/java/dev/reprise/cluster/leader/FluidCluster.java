@@ -34,6 +34,9 @@ final class FluidCluster implements SmallSteps.Homes {
   /** A move takes a barrier and a commit. Once the queues have run dry or full, nothing flows. */
   private static final int QUEUES_MILLIS = 800;
 
+  /** A source need not wait for the commit. */
+  private static final int SHORT_STALL_MILLIS = 200;
+
   /** A keyed task costs half as much again while its memory fills. */
   private static final int COLD_MILLIS = 2_000;
 
@@ -55,6 +58,7 @@ final class FluidCluster implements SmallSteps.Homes {
   Seating seating;
   Seats seats;
   int moves;
+  int keyedMoves;
   int movedTasks;
   double handled;
 
@@ -79,6 +83,7 @@ final class FluidCluster implements SmallSteps.Homes {
   private long now;
   private double backlog;
   private @Nullable Seating moving;
+  private int stallMillis;
   private long moveAt = -1;
 
   private final class Machine {
@@ -197,7 +202,12 @@ final class FluidCluster implements SmallSteps.Homes {
             team.remove(leave.slow());
             moving = new Dealing(plan, team, seats).inherited();
           }
-          moveAt = moving == null ? moveAt : now + commitMillis;
+          if (moving != null) {
+            moveAt = now + commitMillis;
+            boolean keyed = !(remedy instanceof SmallSteps.Move move) || move.keyed();
+            keyedMoves += keyed ? 1 : 0;
+            stallMillis = keyed ? commitMillis - QUEUES_MILLIS : SHORT_STALL_MILLIS;
+          }
         }
       }
     }
@@ -240,7 +250,7 @@ final class FluidCluster implements SmallSteps.Homes {
     double seconds = TICK_MILLIS / 1e3;
     double slowest =
         Math.max(Arrays.stream(needs).max().orElse(0), Arrays.stream(ofTask).max().orElse(0));
-    boolean stalled = now >= moveAt - commitMillis + QUEUES_MILLIS && now < moveAt;
+    boolean stalled = now >= moveAt - stallMillis && now < moveAt;
     backlog += arriving * seconds;
     double done = stalled ? 0 : Math.min(backlog, seconds / slowest);
     backlog -= done;

@@ -83,7 +83,7 @@ class SmallStepsTest {
 
   @ParameterizedTest
   @CsvSource({"hosts,300,1.05", "lasting,0,1.25", "drift,0,1.05"})
-  void whereCommitsAreSlowMovesAreFewAndStillPay(String record, int from, double leastGain) {
+  void whereCommitsAreSlowKeyedTasksSeldomMoveAndMovesStillPay(String record, int from, double leastGain) {
     double[] handled = new double[2];
     for (int run = 0; run < 2; run++) {
       FluidCluster cluster = cluster(1, 28, 64, 2);
@@ -92,7 +92,7 @@ class SmallStepsTest {
       cluster.weather(record, from, 300);
       cluster.run(300);
       handled[run] = cluster.handled;
-      assertThat(cluster.moves).isLessThan(15);
+      assertThat(cluster.keyedMoves).isLessThan(8);
     }
 
     assertThat(handled[0]).isGreaterThan(leastGain * handled[1]);
