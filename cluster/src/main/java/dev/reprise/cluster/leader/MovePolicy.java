@@ -222,9 +222,10 @@ final class MovePolicy {
 
   /** The work that is left is too short, and too unlike the last, for a move to pay. */
   private static boolean inputHasEnded(Attempt attempt, Plan plan) {
-    return attempt.gauges().stream()
-        .filter(gauge -> plan.isSource(gauge.operator()))
-        .allMatch(gauge -> gauge.watermark() == Long.MAX_VALUE && !gauge.live() && !gauge.behind());
+    List<OperatorGauge> sources =
+        attempt.gauges().stream().filter(gauge -> plan.isSource(gauge.operator())).toList();
+    return !sources.isEmpty()
+        && sources.stream().allMatch(it -> it.watermark() == Long.MAX_VALUE && !it.live() && !it.behind());
   }
 
   void receive(Member from, ControlMessage.Warmed answer, Attempt attempt) {
