@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * cluster, as of a sick one. So that only gets it a {@link Checkup}. If that looks bad, it takes
  * more, in rounds, beside a few witnesses, and is sick if it has an {@link Ailment} in all of them.
  * It earns its place back by passing as many, after a {@link Ban}. A verdict takes as long as one
- * on a silence does, and a round no longer. One that rests on the
- * store takes as many more rounds as {@link StoreHealth} needs to rule out bad luck.
+ * on a silence does, and a round no longer. One that rests on the store takes as many more rounds
+ * as {@link StoreHealth} needs to rule out bad luck.
  *
  * <p>A node whose tasks get next to no processor time holds up every pipeline on it, and is slow
  * even at its checkups. So its own {@link ProcessorWatch} is enough for that verdict.

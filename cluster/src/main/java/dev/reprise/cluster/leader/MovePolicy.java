@@ -206,7 +206,11 @@ final class MovePolicy {
     scale.observe(attempt, history, work);
     step = null;
     commitMillis = attempt.lastCommitMillis() < 0 ? commitMillis : attempt.lastCommitMillis();
-    if (work != null && reason == null && attempt.canMove() && !attempt.isMoving() && !inputHasEnded(attempt, work.plan())) {
+    if (work != null
+        && reason == null
+        && attempt.canMove()
+        && !attempt.isMoving()
+        && !inputHasEnded(attempt, work.plan())) {
       List<Member> team = seater.team(history, attempt.seating(), weight.width(work.plan()));
       boolean behind = attempt.gauges().stream().anyMatch(OperatorGauge::behind);
       double seconds = Math.min(passedMillis, 2 * MEASURE_MILLIS) / 1e3;
@@ -225,7 +229,8 @@ final class MovePolicy {
     List<OperatorGauge> sources =
         attempt.gauges().stream().filter(gauge -> plan.isSource(gauge.operator())).toList();
     return !sources.isEmpty()
-        && sources.stream().allMatch(it -> it.watermark() == Long.MAX_VALUE && !it.live() && !it.behind());
+        && sources.stream()
+            .allMatch(it -> it.watermark() == Long.MAX_VALUE && !it.live() && !it.behind());
   }
 
   void receive(Member from, ControlMessage.Warmed answer, Attempt attempt) {

@@ -26,9 +26,9 @@ import org.slf4j.LoggerFactory;
  * never. Then steps are taken while they have a gap, and all is measured again. A node that must
  * give back what it has just taken shows that the noise is greater than was thought.
  *
- * <p>A keyed task that moves waits until its epoch has committed, and soon stops all the others.
- * So where commits are slow, a move also waits until not moving has cost as much as that stall.
- * Until then only sources move, which costs less.
+ * <p>A keyed task that moves waits until its epoch has committed, and soon stops all the others. So
+ * where commits are slow, a move also waits until not moving has cost as much as that stall. Until
+ * then only sources move, which costs less.
  *
  * <p>journal/balancing-by-small-steps.md and journal/slow-machines.md have the figures behind each
  * constant.

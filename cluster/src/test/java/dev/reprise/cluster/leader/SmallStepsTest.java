@@ -83,7 +83,8 @@ class SmallStepsTest {
 
   @ParameterizedTest
   @CsvSource({"hosts,300,1.05", "lasting,0,1.25", "drift,0,1.05"})
-  void whereCommitsAreSlowKeyedTasksSeldomMoveAndMovesStillPay(String record, int from, double leastGain) {
+  void whereCommitsAreSlowKeyedTasksSeldomMoveAndMovesStillPay(
+      String record, int from, double leastGain) {
     double[] handled = new double[2];
     for (int run = 0; run < 2; run++) {
       FluidCluster cluster = cluster(1, 28, 64, 2);

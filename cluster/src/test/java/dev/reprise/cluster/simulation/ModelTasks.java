@@ -759,7 +759,8 @@ final class ModelTasks implements NodeShare {
   private StoredObject upload(String name, byte[] content, Group group) {
     group.outstanding++;
     long late = node.illness.uploadMillis() + node.world.shared.stallMillis.applyAsLong(node, name);
-    node.after(time.between(1, 40) + late + node.uploadDelayMillis, () -> land(name, content, group));
+    node.after(
+        time.between(1, 40) + late + node.uploadDelayMillis, () -> land(name, content, group));
     return Checked.describe(name, ByteBuffer.wrap(content));
   }
 
