@@ -28,7 +28,7 @@ public final class FlinkBroadcastStreams<K, T, B> {
   public <R> FlinkStream<R> process(
       String name, FlinkType<R> resultType, KeyedBroadcastProcessFunction<K, T, B, R> function) {
     KeyedCall<K, R> call = input.open(function, resultType);
-    var shared = new SharedMaps(call.job, name, function);
+    var shared = new SharedMaps(call.job, name, function, call.states::has);
     var changing = ProcessContexts.changing(function, call, shared);
     var reading = ProcessContexts.reading(function, call, shared);
     return broadcast.add(

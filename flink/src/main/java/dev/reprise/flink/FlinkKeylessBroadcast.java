@@ -20,7 +20,7 @@ public final class FlinkKeylessBroadcast<T, B> {
   public <R> FlinkStream<R> process(
       String name, FlinkType<R> resultType, BroadcastProcessFunction<T, B, R> function) {
     HostedCall<R> call = HostedCall.open(input.job, function, resultType, input.timing, true);
-    var shared = new SharedMaps(call.job, name, function);
+    var shared = new SharedMaps(call.job, name, function, _ -> false);
     var changing = ProcessContexts.changing(function, call, shared);
     var reading = ProcessContexts.reading(function, call, shared);
     return broadcast.add(

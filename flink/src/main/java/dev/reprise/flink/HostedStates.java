@@ -61,6 +61,12 @@ final class HostedStates {
     return Objects.requireNonNull(valueType);
   }
 
+  @SuppressWarnings("ReferenceEquality") // A broadcast state may have the name of a keyed one.
+  boolean has(StateDescriptor<?, ?> descriptor) {
+    Known known = byName.get(descriptor.getName());
+    return known != null && known.descriptor == descriptor;
+  }
+
   State find(StateDescriptor<?, ?> descriptor) {
     Known known = byName.computeIfAbsent(descriptor.getName(), _ -> add(descriptor));
     if (known.descriptor.getType() != descriptor.getType()

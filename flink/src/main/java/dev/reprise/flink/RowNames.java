@@ -1,5 +1,6 @@
 package dev.reprise.flink;
 
+import java.util.Arrays;
 import java.lang.reflect.Field;
 import java.util.LinkedHashMap;
 import java.util.Objects;
@@ -12,7 +13,16 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("serial") // It is stored as a map is.
 sealed class RowNames extends LinkedHashMap<String, Integer> {
   /** Marks a row that was made by name, which as a key has another text than one by position. */
-  static final class MadeByName extends RowNames {}
+  static sealed class MadeByName extends RowNames {}
+
+  /** Marks one that was not given every field. Its text lacks those, while they are null. */
+  static final class MadeInPart extends MadeByName {
+    private final String[] given;
+
+    private MadeInPart(Set<String> given) {
+      this.given = given.stream().sorted().toArray(String[]::new);
+    }
+  }
 
   private static final Field IN_ROW =
       Objects.requireNonNull(ClassLayout.of(Row.class).fields.get("positionByName"));
@@ -39,11 +49,12 @@ sealed class RowNames extends LinkedHashMap<String, Integer> {
   }
 
   static Row rowOf(Row like, @Nullable Object[] values, RowNames type) {
-    RowNames names = type;
-    if (like.getFieldNames(false) != null || isMarked(like)) {
-      names = new MadeByName();
-      names.putAll(type);
+    Set<String> given = (isMarked(like) ? byName(like) : like).getFieldNames(false);
+    if (given == null) {
+      return RowUtils.createRowWithNamedPositions(like.getKind(), values, type);
     }
+    RowNames names = given.size() < type.size() ? new MadeInPart(given) : new MadeByName();
+    names.putAll(type);
     return RowUtils.createRowWithNamedPositions(like.getKind(), values, names);
   }
 
@@ -54,8 +65,14 @@ sealed class RowNames extends LinkedHashMap<String, Integer> {
   /** A marked row in the form in which it was made. */
   static Row byName(Row row) {
     Row named = Row.withNames(row.getKind());
-    Objects.requireNonNull(row.getFieldNames(true))
-        .forEach(name -> named.setField(name, row.getField(name)));
+    var names = (MadeByName) Objects.requireNonNull(ClassLayout.valueOf(IN_ROW, row));
+    for (String name : names.keySet()) {
+      if (row.getField(name) != null
+          || !(names instanceof MadeInPart part)
+          || Arrays.binarySearch(part.given, name) >= 0) {
+        named.setField(name, row.getField(name));
+      }
+    }
     return named;
   }
 }

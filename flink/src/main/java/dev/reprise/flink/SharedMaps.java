@@ -1,5 +1,7 @@
 package dev.reprise.flink;
 
+import org.apache.flink.api.common.state.StateDescriptor;
+import java.util.function.Predicate;
 import java.util.AbstractMap;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -36,11 +38,17 @@ final class SharedMaps {
   private Version before = Version.EMPTY;
   private Supplier<Version> table = () -> Version.EMPTY;
 
-  SharedMaps(FlinkJob job, String operator, Object function) {
+  /**
+   * @param isKeyed whether a descriptor is that of one of the function's keyed states
+   */
+  SharedMaps(
+      FlinkJob job, String operator, Object function, Predicate<StateDescriptor<?, ?>> isKeyed) {
     this.operator = operator;
     this.job = job;
     for (MapStateDescriptor<?, ?> each : FunctionClass.mapsOf(function)) {
-      described.put(each.getName(), DeclaredStates.described(each));
+      if (!isKeyed.test(each)) {
+        described.put(each.getName(), DeclaredStates.described(each));
+      }
     }
     described.values().forEach(types -> checkKeys(types.getFirst()));
   }

@@ -1,5 +1,13 @@
 package dev.reprise.flink;
 
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.regex.Pattern;
+import java.io.OutputStream;
+import java.io.ObjectOutputStream;
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,9 +25,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a view in a value of state that may show another part of that value, and so would stop
- * following it once stored. Nothing tells what a view shows, but that must have all its elements.
+ * following it once stored. Most views don't tell what they show, but that must have all their
+ * elements.
  */
 final class StaleViews {
+  private static final Pattern WRAPPER =
+      Pattern.compile("java\\.util\\.Collections\\$(Unmodifiable|Synchronized)\\w+");
+
+  private static final Set<Class<?>> PLAIN =
+      Set.of(
+          ArrayList.class,
+          LinkedList.class,
+          HashSet.class,
+          LinkedHashSet.class,
+          HashMap.class,
+          LinkedHashMap.class);
+
   private record Part(Object value, @Nullable Field field) {
     ClassLayout layout() {
       return ClassLayout.of(value.getClass());
@@ -42,7 +63,7 @@ final class StaleViews {
     List<Part> holders = holdersIn(value);
     for (Part view : holders) {
       if ((view.layout().isView || view.layout().showsArray)
-          && holders.stream().anyMatch(it -> mayShow(view, it))) {
+          && showsAny(view, holders)) {
         throw refusal(view.value.getClass(), view.field);
       }
     }
@@ -79,6 +100,16 @@ final class StaleViews {
   }
 
   @SuppressWarnings("ReferenceEquality")
+  private static boolean showsAny(Part view, List<Part> holders) {
+    if (holders.stream().noneMatch(it -> mayShow(view, it))) {
+      return false;
+    }
+    Object wrapped =
+        WRAPPER.matcher(view.value.getClass().getName()).matches() ? wrappedBy(view.value) : null;
+    return wrapped == null || holders.stream().anyMatch(it -> it.value == wrapped);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
   private static boolean mayShow(Part view, Part other) {
     Collection<?> shown = view.contents();
     Collection<?> held = other.contents();
@@ -93,6 +124,36 @@ final class StaleViews {
     boolean isList = view.value instanceof List;
     return (isList ? other.value instanceof List : !(other.value instanceof Object[]))
         && (shown.isEmpty() ? held.isEmpty() : hasAll(held, shown));
+  }
+
+  /**
+   * The collection inside a wrapper from {@link java.util.Collections}, if that shows no other.
+   * Java's serialization is the only way to it, and is stopped there.
+   */
+  private static @Nullable Object wrappedBy(Object view) {
+    List<Object> inner = new ArrayList<>();
+    try (var out =
+        new ObjectOutputStream(OutputStream.nullOutputStream()) {
+          {
+            enableReplaceObject(true);
+          }
+
+          @Override
+          protected @Nullable Object replaceObject(Object part) {
+            if (WRAPPER.matcher(part.getClass().getName()).matches()) {
+              return part;
+            }
+            inner.add(part);
+            return null;
+          }
+        }) {
+      out.writeObject(view);
+    } catch (IOException _) {
+      return null;
+    }
+    return inner.size() == 1 && PLAIN.contains(inner.getFirst().getClass())
+        ? inner.getFirst()
+        : null;
   }
 
   /** Equal constants count as one, since a replay may have them as one object or as two. */

@@ -267,4 +267,27 @@ public class KeptWholeTest {
             list -> assertThat(showing(History.class, History::new, _ -> list)).isEqualTo("[9]"));
     assertThat(showing(Noted.class, Noted::new, _ -> Arrays.asList(9L, 8L))).isEqualTo("[9, 8]");
   }
+
+  @Test
+  void aWrapperIsJudgedByWhatItWrapsAndNotByItsElements() {
+    for (UnaryOperator<List<Long>> wrap :
+        List.<UnaryOperator<List<Long>>>of(
+            Collections::unmodifiableList,
+            it -> Collections.unmodifiableList(Collections.synchronizedList(it)))) {
+      UnaryOperator<History> emptied =
+          it -> {
+            it.all.clear();
+            return it;
+          };
+      assertThat(
+              showing(
+                  History.class,
+                  () -> emptied.apply(new History()),
+                  _ -> wrap.apply(new ArrayList<>())))
+          .isEqualTo("[]");
+      assertThatThrownBy(() ->
+              showing(History.class, () -> emptied.apply(new History()), it -> wrap.apply(it.all)))
+          .hasStackTraceContaining("a view of a collection");
+    }
+  }
 }

@@ -1,5 +1,8 @@
 package dev.reprise.flink;
 
+import org.apache.flink.api.common.functions.OpenContext;
+import org.apache.flink.api.common.state.MapStateDescriptor;
+import org.apache.flink.streaming.api.functions.co.KeyedBroadcastProcessFunction;
 import static dev.reprise.flink.HostingTest.hosting;
 import static dev.reprise.flink.HostingTest.keyed;
 import static dev.reprise.flink.KeptWholeTest.last;
@@ -308,5 +311,43 @@ public class RecordsAsOnFlinkTest {
     assertThat(textOf(earlier)).isEqualTo(textOf(new SimpleDateFormat("yyyy-MM-dd", Locale.ROOT)));
     assertThatThrownBy(() -> textOf(new SimpleDateFormat("dd/MM/yy", Locale.ROOT)))
         .hasMessageContaining("SimpleDateFormat");
+  }
+
+  static class Screening extends KeyedBroadcastProcessFunction<String, String, String, String> {
+    static final MapStateDescriptor<Customer, Long> SEEN =
+        new MapStateDescriptor<>("seen", Customer.class, Long.class);
+
+    private final boolean keyed;
+
+    Screening(boolean keyed) {
+      this.keyed = keyed;
+    }
+
+    @Override
+    public void open(OpenContext context) {
+      if (keyed) {
+        getRuntimeContext().getMapState(SEEN);
+      }
+    }
+
+    @Override
+    public void processElement(String line, ReadOnlyContext context, Collector<String> out) {
+      out.collect(line);
+    }
+
+    @Override
+    public void processBroadcastElement(String line, Context context, Collector<String> out) {}
+  }
+
+  @Test
+  void aKeyedMapIsNotTakenForBroadcastState() {
+    Function<Boolean, String> screened =
+        keyed ->
+            last(in ->
+                in.keyBy(TEXT, _ -> "")
+                    .connectBroadcast(in)
+                    .process("op", TEXT, new Screening(keyed)));
+    assertThat(screened.apply(true)).isEqualTo("a");
+    assertThatThrownBy(() -> screened.apply(false)).hasStackTraceContaining("broadcast state");
   }
 }

@@ -32,7 +32,9 @@ class RowsTest {
     Row named = Row.withNames(RowKind.DELETE);
     named.setField("v", inner);
     named.setField("k", "a");
-    return List.of(named, Row.of("a", inner), Row.of("a", Row.of("x")));
+    Row partial = Row.withNames();
+    partial.setField("v", Row.withNames());
+    return List.of(named, Row.of("a", inner), Row.of("a", Row.of("x")), partial);
   }
 
   @Test
@@ -51,7 +53,7 @@ class RowsTest {
   void aRowKeepsItsNamesWhereNoTypeGivesThemAgain() {
     Function<Row, String> look = it -> it.getField(0) + "" + it.getField("k");
     var either = FlinkType.of(Types.EITHER(Types.GENERIC(Row.class), Types.STRING));
-    for (Row row : rows()) {
+    for (Row row : rows().subList(0, 3)) {
       assertThat(
               List.of(
                   fromState(
@@ -63,5 +65,14 @@ class RowsTest {
                           .map("op", TEXT, it -> look.apply(it.left())))))
           .containsOnly("aa");
     }
+  }
+
+  @Test
+  void aFieldThatIsSetInACopyCountsInItsKey() {
+    Row row = Row.withNames();
+    Row copy = FORM.copy(row);
+    row.setField("k", "a");
+    copy.setField("k", "a");
+    assertThat(FORM.keyOf(FORM.copy(copy))).isEqualTo(FORM.keyOf(row));
   }
 }

@@ -457,7 +457,7 @@ final class SourceRunner extends TaskRunner {
         unheld = false;
         owner.moves.sources.back(self, firstEpoch - 1);
       }
-      held = Objects.requireNonNull(source).holdUp().orElse(null);
+      held = Objects.requireNonNull(source).holdUp().orElse(firstBacklog.holdUp(now));
       backlog = intake.backlog();
       nextDiscoveryAt = now + DISCOVERY_NANOS;
     }
@@ -613,7 +613,11 @@ final class SourceRunner extends TaskRunner {
     if (read.ended()) {
       coordination.partitionEnded(task.watermark() == Long.MAX_VALUE);
     }
-    if (firstBacklog.isLoading() && firstBacklog.read(partition, read.status(), intake)) {
+    if (firstBacklog.isLoading() && firstBacklog.read(
+            partition,
+            read.status(),
+            () -> intake.backlog() != null && !intake.holdsOver(partition, 0, 0),
+            now)) {
       coordination.caughtUp();
     }
     rate.spend(count);

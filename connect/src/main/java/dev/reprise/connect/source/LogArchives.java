@@ -255,20 +255,24 @@ final class LogArchives {
 
   /**
    * Passes over the files that were there before the input. If that ran before it kept these
-   * accounts, those are the files that were written before its last line was, and not named.
+   * accounts, those are the files that were written before its last line was, and not named. A later
+   * attempt goes by the time that the first one noted.
    */
   private boolean begin(FolderListing listing) throws IOException {
     if (!listing.deep) {
       return false;
     }
+    long noted = ledger.beginning(source.choices.pattern());
     long newest =
-        committed.values().stream()
-            .mapToLong(Log::writtenAt)
-            .reduce(ledger.beginning(source.choices.pattern()), Math::max);
-    if (beginsAgain && ledger.beginning(source.choices.pattern()) == 0) {
+        noted != 0 && accountedScope == null
+            ? noted
+            : committed.values().stream().mapToLong(Log::writtenAt).reduce(noted, Math::max);
+    if (beginsAgain && noted == 0) {
       long latest =
           listing.notInput().mapToLong(it -> it.getValue().modifiedMillis()).reduce(1, Math::max);
-      ledger.noteBeginning(source.choices.pattern(), Math.min(latest, System.currentTimeMillis()));
+      ledger.noteBeginning(
+          source.choices.pattern(),
+          Math.min(latest, newest == 0 ? System.currentTimeMillis() : newest));
     }
     boolean keptSome = scope(!onlyLogs).equals(accountedScope);
     for (var file : listing.notInput().toList()) {

@@ -681,6 +681,19 @@ class RotatedLogTest {
   }
 
   @Test
+  void anArchiveThatIsOlderThanTheLastLineIsOwedAtLevel7() throws IOException {
+    try (var run = new Followers(in + "?follow=true&files=*.log&repeats=rotated")) {
+      run.level = 7;
+      write("app.log", "1\n");
+      run.start(1).readAll().commit();
+      write("b.log", "2\n");
+      compress("b.log", "b.log.1.gz");
+      Files.setLastModifiedTime(in.resolve("b.log.1.gz"), FileTime.fromMillis(5_000));
+      stopsUntilGivenUp(run.start(1), "b.log.1.gz");
+    }
+  }
+
+  @Test
   void theFirstLogOfAnInputIsOwedAtLevel7() throws IOException {
     try (var run = new Followers(in + "?follow=true&files=*.log&repeats=rotated")) {
       run.level = 7;

@@ -48,7 +48,7 @@ public final class EmitterChain {
   private final boolean oldRules;
   private final Sharing sharing;
   private final boolean storesChangedEntries;
-  private final int rulesOfRefusals;
+  private final int rulesOfPlan;
   private final @Nullable String recordedState;
 
   public EmitterChain(Dataflow dataflow, Plan recorded, LogHeader start) {
@@ -69,13 +69,13 @@ public final class EmitterChain {
         start.follows(Rule.COPIES) && sharing.mayRemake()
             ? new Remaking(outbox::countRemake, start.rules())
             : null;
+    // A pipeline from an earlier release goes on as it was until it is upgraded.
+    this.rulesOfPlan = Math.min(recorded.operator(start.operator()).rules(), start.rules());
     // SQL and hosted functions put back whatever they mean to store.
     this.storesChangedEntries =
-        start.follows(Rule.CHANGED_ENTRIES)
+        Rule.CHANGED_ENTRIES.isIn(rulesOfPlan)
             && dataflow.planVersion() == 0
             && !stage.state().isOfLibrary();
-    // A pipeline from an earlier release goes on as it was until it is upgraded.
-    this.rulesOfRefusals = Math.min(recorded.operator(start.operator()).rules(), start.rules());
     this.recordedState = recorded.operator(start.operator()).stateSchema();
   }
 
@@ -210,7 +210,7 @@ public final class EmitterChain {
   private <T> Emitter<Object> link(FusedStep.ToSink<T> sink) {
     LineWriter<T> writer =
         Formats.writer(
-            Formats.refusingWhatTurnsNegative(sink.format(), sink.type(), rulesOfRefusals),
+            Formats.refusingWhatTurnsNegative(sink.format(), sink.type(), rulesOfPlan),
             sink.type(),
             start.rules(),
             start.writesFiles(ports.get(sink.port()).target()));
