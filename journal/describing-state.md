@@ -12,7 +12,7 @@ Only the last was built.
 | Design | What decided |
 |---|---|
 | Mark precision, order and so on in the schema | Stored plans of 0.7.0 lack the marks, so the first upgrade would check nothing. It also needs a feature level, and is one more list of known cases. |
-| Compare the functions' bytecode | Any fix changes it, so every upgrade would ask, and people would add the option by habit. |
+| Compare the functions' bytecode | Any fix changes it, so every upgrade would ask, and people would add the option by habit. [Following each key](following-keys.md) came later. |
 | Wrap a library's function in an object that describes it | It adds a call for each record, and a node of 0.7.0 could not load the wrapper. |
 | Make the description from both jars, whenever they are compared | Nothing is stored, and it reaches pipelines that already run. A library of 0.7.0 says nothing, so its operators ask. |
 

@@ -230,6 +230,7 @@ public final class CapturedMeanings {
                   start.snapshots(),
                   new CapturedSamples(store, history, lastTried),
                   kept)
+              .following(was.jar, is.jar)
               .besides(unfit);
       if (mendsTotals) {
         check.mendingTotals();

@@ -200,6 +200,17 @@ class UntriedUpgradeTest {
   }
 
   @Test
+  void aKeyThatChangesOnlyForRecordsThatNoCaptureHasNeedsItsUsersWord() throws Exception {
+    run(Job.EVERY_OPERATOR);
+    Path shortened = cluster.jar(Measuring.Shortened.class);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(shortened))
+        .withMessageContaining("one (the code that its keys come from is different)")
+        .withMessageEndingWith("add --keep-state one --keep-state two");
+    upgrade(shortened, "one", "two");
+  }
+
+  @Test
   void aWindowNeedsACaptureOfItsOwn() throws Exception {
     run(List.of("words"));
     assertThatIllegalArgumentException()

@@ -45,6 +45,14 @@ public class Measuring implements PipelineDefinition {
     }
   }
 
+  /** Only a word that no test sends gets another key. */
+  public static final class Shortened extends Measuring {
+    @Override
+    String key(Word word) {
+      return word.word().length() > 99 ? word.word().substring(0, 99) : word.word();
+    }
+  }
+
   /** Its keys have the default zone, as the JDK's own code finds it. */
   public static final class Zoned extends Measuring {
     @Override

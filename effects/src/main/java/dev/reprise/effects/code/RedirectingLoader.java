@@ -47,6 +47,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
 
   private final OpenJars open;
   private volatile boolean confined;
+  private volatile boolean inspected;
 
   /** If {@code confined}, the classes can change nothing outside the process. */
   public RedirectingLoader(boolean confined, URL... jars) {
@@ -66,6 +67,11 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   @Override
   public Compartment compartment() {
     return compartment;
+  }
+
+  /** Has the lambdas of the classes that it loads from now on tell which methods they call. */
+  public void beginInspection() {
+    inspected = true;
   }
 
   /** Lets its classes, loaded or not, do all that unconfined ones may. */
@@ -162,6 +168,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   private byte[] rewrite(String name, byte[] bytes) {
     try {
       byte[] named = InheritedCalls.resolve(OldScripts.mend(name, bytes), this);
+      named = inspected ? TellingLambdas.makeIn(named) : named;
       // Confinement judges the calls as they were written, before any is redirected.
       byte[] redirected = Rewriter.rewrite(confined ? Confinement.addTo(named) : named);
       return MethodBodies.mendStackMaps(Initializers.enclose(Polls.addTo(redirected)), this);

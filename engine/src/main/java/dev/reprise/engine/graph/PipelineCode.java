@@ -80,11 +80,23 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
     return code;
   }
 
+  /** As {@link #confinedToReading}, for code that is only defined and then looked into. */
+  public static PipelineCode confinedToInspect(Path jar) throws IOException {
+    var loader = new RedirectingLoader(true, jar.toUri().toURL());
+    loader.beginInspection();
+    Confined.allowReading(loader.compartment());
+    return load(jar, true, loader);
+  }
+
   private static PipelineCode load(Path jar, boolean confined) throws IOException {
     if (!Files.exists(jar)) {
       throw new NoSuchFileException(jar.toString());
     }
-    var loader = new RedirectingLoader(confined, jar.toUri().toURL());
+    return load(jar, confined, new RedirectingLoader(confined, jar.toUri().toURL()));
+  }
+
+  private static PipelineCode load(Path jar, boolean confined, RedirectingLoader loader)
+      throws IOException {
     try {
       var found = ServiceLoader.load(PipelineDefinition.class, loader).stream().toList();
       if (found.isEmpty()) {

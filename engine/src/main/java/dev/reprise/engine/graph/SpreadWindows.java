@@ -1,5 +1,6 @@
 package dev.reprise.engine.graph;
 
+import java.util.function.Function;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
@@ -112,11 +113,12 @@ record SpreadWindows<K, T>(Feeds<K, T> feeds, Windows windows, Predicate<? super
       FusedStep.Keying<S, K, T> keying,
       String adder,
       CarriedType<Either<T, List<Object>>> carried) {
+    Function<Sorted<K, T>, K> ownKey = Traceable.of(Sorted::key);
     var toAdder =
         new FusedStep.Nearby(
             point.stage().portTo(adder),
             new FusedStep.Keying<Sorted<K, T>, K, T>(
-                keying.keyType(), Sorted::key, keying.type(), Sorted::value));
+                keying.keyType(), ownKey, keying.type(), Sorted::value));
     List<FusedStep> others = new ArrayList<>();
     Predicate<? super K> isHot = hot;
     point.add(
@@ -134,7 +136,7 @@ record SpreadWindows<K, T>(Feeds<K, T> feeds, Windows windows, Predicate<? super
     return new Feeds.Feed<>(
         new Branch.Point(point.stage(), Void.class, others),
         new FusedStep.Keying<Sorted<K, T>, K, Either<T, List<Object>>>(
-            keying.keyType(), Sorted::key, carried, it -> new Either.Left<>(it.value)));
+            keying.keyType(), ownKey, carried, it -> new Either.Left<>(it.value)));
   }
 
   private Windows panes() {

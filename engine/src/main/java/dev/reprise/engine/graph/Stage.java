@@ -109,7 +109,7 @@ public final class Stage {
   }
 
   /** The steps that take late records, for each input that can have any. */
-  List<List<FusedStep>> lateSteps() {
+  public List<List<FusedStep>> lateSteps() {
     return switch (logic) {
       case Logic.Processed<?, ?, ?, ?> it ->
           it.outOfOrder() == null ? List.of() : List.of(it.outOfOrder());

@@ -265,7 +265,7 @@ public final class DryRun {
     forgetOutputs(outbox);
   }
 
-  private static boolean holdsSides(Logic logic) {
+  static boolean holdsSides(Logic logic) {
     return logic instanceof Joined
         || (logic instanceof Logic.Processed<?, ?, ?, ?> ordered
             && ordered.outOfOrder() != null

@@ -1,5 +1,7 @@
 package dev.reprise.runtime.planning;
 
+import dev.reprise.runtime.planning.origins.OriginChanges;
+import java.nio.file.Path;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.data.bytes.ByteReader;
@@ -30,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the upgrades whose schemas fit and yet might misread the state. It compares what both
- * versions say that their state means, and tries on real records what only a function can say:
- * keys, totals, orders and a join's sides. Unlike {@link UpgradeCheck}, the user may overrule it,
+ * versions say that their state means, and where their code gets its keys, totals and orders from.
+ * It also tries those on real records, with a join's sides. Unlike {@link UpgradeCheck}, the user may overrule it,
  * so one refusal has every reason.
  */
 public final class StateMeaningCheck {
@@ -89,6 +91,12 @@ public final class StateMeaningCheck {
 
   private boolean mendsTotals;
 
+  /** The two jars, which a test does not have. */
+  private List<OriginChanges.Program> programs = List.of();
+
+  private @Nullable OriginChanges origins;
+  private final Set<String> kept;
+
   /** By operator, what shows that its state would be misread. */
   private final Map<String, Set<String>> reasons = new TreeMap<>();
 
@@ -108,6 +116,7 @@ public final class StateMeaningCheck {
     this.was = was;
     this.is = is;
     this.samples = samples;
+    this.kept = Set.copyOf(kept);
     this.changed = Dataflow.of(is.definition.get(), is.parameters);
     this.staying =
         is.plan.operators().stream().map(Plan.Operator::name).collect(Collectors.toSet());
@@ -138,6 +147,15 @@ public final class StateMeaningCheck {
     return this;
   }
 
+  /** Has it follow the code in these jars, and not rest on samples alone. */
+  public StateMeaningCheck following(Path oldJar, Path newJar) {
+    programs =
+        List.of(
+            new OriginChanges.Program(oldJar, was.parameters),
+            new OriginChanges.Program(newJar, is.parameters));
+    return this;
+  }
+
   /** Adds reasons that another check has found, by operator. */
   public StateMeaningCheck besides(Map<String, List<String>> found) {
     found.forEach((name, some) -> some.forEach(it -> note(reasons, name, it)));
@@ -154,7 +172,10 @@ public final class StateMeaningCheck {
     return refusal(true);
   }
 
-  /** By operator, how many of its records both versions were given. It follows a refusal's call. */
+  /**
+   * By operator, how many of its records both versions were given, where the code did not settle the
+   * question. It follows a refusal's call.
+   */
   public Map<String, Long> recordsTried() {
     return recordsTried;
   }
@@ -198,6 +219,7 @@ public final class StateMeaningCheck {
     } catch (RuntimeException | LinkageError e) {
       atRisk.forEach(it -> note(doubts, it, "its old code can't be defined: " + e.getMessage()));
     }
+    origins = programs.isEmpty() ? null : OriginChanges.between(programs.get(0), programs.get(1));
     for (Plan.Operator operator : was.plan.operators()) {
       String name = operator.name();
       if (old != null && atRisk.contains(name)) {
@@ -207,6 +229,54 @@ public final class StateMeaningCheck {
         compareOnRecords(name, old);
       }
     }
+    for (String name : programs.isEmpty() ? Set.<String>of() : new TreeSet<>(atRisk)) {
+      String named = withItsHotKeys(name);
+      if (!kept.contains(named) && !reasons.containsKey(named) && !doubts.containsKey(named)) {
+        doubtsOfCode(name).forEach(it -> note(doubts, named, it));
+      }
+    }
+  }
+
+  /** What may have changed for records that no sample has. */
+  private List<String> doubtsOfCode(String name) {
+    if (origins == null) {
+      return mendsTotals ? List.of() : List.of("the code before it could not be followed");
+    }
+    List<String> found = new ArrayList<>();
+    if (origins.mayChangeKeysOf(name) && !(mendsTotals && samplesShowKeysOf(name, origins))) {
+      found.add("the code that its keys come from is different");
+    }
+    if (!mendsTotals) {
+      origins
+          .changedFoldsOf(name)
+          .forEach(it -> found.add("the code of its %s is different".formatted(it)));
+    }
+    return found;
+  }
+
+  /**
+   * A trial goes by samples where they can show a change. They have no table, and have been through
+   * the old code before their operator.
+   */
+  private boolean samplesShowKeysOf(String name, OriginChanges code) {
+    return feeders(is.plan, name).stream()
+        .filter(it -> DryRun.spreadWindow(changed, it) == null)
+        .allMatch(it -> changed.stage(it).tables().isEmpty() && code.keepsAllBefore(it));
+  }
+
+  /** Whether the code shows that every record keeps its key and its side. */
+  private boolean keepsKeysOf(String name) {
+    return origins != null
+        && !origins.mayChangeKeysOf(name)
+        && (origins.keepsAllBefore(name)
+            || (origins.keepsOnlyKeyOf(name) && !DryRun.holdsSides(changed.stage(name).logic())));
+  }
+
+  /** Whether the code shows that its totals and orders give what they gave. */
+  private boolean keepsFoldsOf(String name, boolean addsToFields) {
+    return origins != null
+        && origins.changedFoldsOf(name).isEmpty()
+        && (!addsToFields || origins.keepsFunctionsOf(name));
   }
 
   private void compareDescriptions(String name, Dataflow old) {
@@ -246,12 +316,15 @@ public final class StateMeaningCheck {
       return;
     }
     boolean fields = !mendsTotals && !FieldTotals.keptBy(changed.stage(name).logic()).isEmpty();
+    List<String> unsure = fed.stream().filter(it -> !keepsKeysOf(it)).toList();
+    boolean sureOfOwn = own.isEmpty() || keepsFoldsOf(name, fields);
     Comparison trial;
     // A refused call spoils its classes, and must not count against another operator.
     try (PipelineCode before = was.confinedAgain();
         PipelineCode now = is.confinedAgain()) {
       trial =
           new Comparison(name, was.confinedAs(before), is.confinedAs(now), !fed.isEmpty(), fields);
+      trial.settled = unsure.isEmpty() && sureOfOwn;
       samples.offer(name, trial);
     }
     if (trial.differed || (trial.newest == null && samples.coverAllOf(name))) {
@@ -260,12 +333,12 @@ public final class StateMeaningCheck {
     String untried =
         trial.newest == null ? "no listed capture has a record of " + name : trial.untried;
     for (String function : own) {
-      if (untried != null || !(adds || trial.compared.contains(function))) {
+      if (untried != null || !(adds || sureOfOwn || trial.compared.contains(function))) {
         note(doubts, name, Objects.requireNonNullElse(untried, unreached(name, "its " + function)));
       }
     }
     for (String consumer : fed) {
-      if (untried != null || !trial.reached.contains(withItsHotKeys(consumer))) {
+      if (untried != null || (unsure.contains(consumer) && !trial.reached.contains(withItsHotKeys(consumer)))) {
         note(doubts, consumer, Objects.requireNonNullElse(untried, unreached(name, "it")));
       }
     }
@@ -308,6 +381,12 @@ public final class StateMeaningCheck {
     /** The operator's own functions that gave results in both. */
     private final Set<String> compared = new HashSet<>();
 
+    /**
+     * Whether the code has shown that both agree. The first records are still tried, since they run
+     * with a node's zone and locale.
+     */
+    private boolean settled;
+
     private @Nullable Plan newest;
     private boolean differed;
     private @Nullable String untried;
@@ -327,7 +406,9 @@ public final class StateMeaningCheck {
       try {
         DryRun before = DryRun.of("the old code", oldCode, some, keys || fields, null);
         DryRun after = DryRun.of("the new code", newCode, some, keys || fields, before);
-        recordsTried.merge(name, after.records, Long::sum);
+        if (!settled) {
+          recordsTried.merge(name, after.records, Long::sum);
+        }
         before.keys.keySet().stream()
             .filter(after.keys::containsKey)
             .forEach(it -> reached.add(it.consumer()));
@@ -337,7 +418,7 @@ public final class StateMeaningCheck {
         if (keys) {
           compareKeys(before, after);
         }
-        return !differed;
+        return !differed && !settled;
       } catch (DryRun.Untried e) {
         // Neither version need be able to read what a still older one captured.
         untried = plan.equals(newest) ? e.reason : null;

@@ -1,0 +1,423 @@
+package dev.reprise.runtime.planning.origins;
+
+import java.lang.reflect.Proxy;
+import dev.reprise.api.Lookup;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.Pipeline;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.engine.graph.FusedStep;
+import dev.reprise.engine.graph.TableHandle;
+import dev.reprise.runtime.planning.origins.Bytecode.Method;
+import java.lang.annotation.Annotation;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A digest of some functions: the values that they hold, and all the jar's code that they can reach.
+ * It leaves out lines and the names of lambdas. What it can't look into makes it equal no other.
+ */
+final class CodeDigest {
+  /**
+   * One version of a pipeline.
+   *
+   * @param home the package of its definition, in and below which static fields may hold parameters
+   * @param resources a digest of the jar's files other than classes
+   */
+  record Version(Bytecode code, String home, String parameters, String resources) {}
+
+  /** The names of the fields that the code may set outside a constructor. */
+  final Set<String> written = new HashSet<>();
+
+  private final Version version;
+  private final Bytecode code;
+  private final MessageDigest digest = sha256();
+  private final Map<Object, Integer> numbers = new IdentityHashMap<>();
+  private final List<Method> reached = new ArrayList<>();
+  private final List<Object> held = new ArrayList<>();
+
+  /** The classes that may have objects, and the signatures that may be called on any. */
+  private final Set<Class<?>> met = new LinkedHashSet<>();
+
+  private final Set<String> called = new HashSet<>();
+
+  CodeDigest(Version version) {
+    this.version = version;
+    this.code = version.code;
+  }
+
+  static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static String of(String text) {
+    return HexFormat.of().formatHex(sha256().digest(text.getBytes(UTF_8)));
+  }
+
+  String finish() {
+    int objects = 0;
+    int methods = 0;
+    do {
+      while (objects < held.size() || methods < reached.size()) {
+        if (objects < held.size()) {
+          addParts(held.get(objects++));
+        } else {
+          addCode(reached.get(methods++));
+        }
+      }
+      List.copyOf(met).forEach(this::addOverrides);
+    } while (methods < reached.size());
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  private void write(@Nullable Object text) {
+    String all = String.valueOf(text);
+    digest.update((all.length() + ":" + all).getBytes(UTF_8));
+  }
+
+  CodeDigest value(@Nullable Object value) {
+    switch (value) {
+      case null -> write(null);
+      case Class<?> it -> meet(it);
+      case Enum<?> it -> {
+        meet(it.getClass());
+        write(it.name());
+      }
+      case TableHandle<?, ?> it -> write(it.name());
+      case Object it when isConstant(it) -> write(it.getClass().getName() + " " + it);
+      case Object it when !belongsToTheGraph(it) -> write(number(it, held));
+      default -> {}
+    }
+    return this;
+  }
+
+  static boolean isConstant(Object value) {
+    return Bytecode.isJdks(value.getClass())
+        && Origin.isConstant(Bytecode.describe(value.getClass()));
+  }
+
+  /** Such objects lead to every other function of the pipeline. */
+  private boolean belongsToTheGraph(Object value) {
+    Class<?> type = value.getClass();
+    boolean isTheEngines =
+        !type.isArray()
+            && !code.isInJar(type)
+            && !Bytecode.isJdks(type)
+            && !type.isRecord()
+            && !type.isHidden()
+            && !type.getPackageName().equals(Pipeline.class.getPackageName())
+            && !(value instanceof Lookup);
+    return isTheEngines
+        || value instanceof FusedStep
+        || value instanceof Codec
+        || value instanceof ClassLoader
+        || type.getName().equals("dev.reprise.flink.FlinkJob");
+  }
+
+  private <T> int number(T thing, List<T> queue) {
+    return numbers.computeIfAbsent(
+        thing,
+        _ -> {
+          queue.add(thing);
+          return numbers.size();
+        });
+  }
+
+  private void addParts(Object value) {
+    Class<?> type = value.getClass();
+    if (type.isArray()) {
+      write(Array.getLength(value));
+      for (int i = 0; i < Array.getLength(value); i++) {
+        value(Array.get(value, i));
+      }
+    } else if (Proxy.isProxyClass(type)) {
+      value(Proxy.getInvocationHandler(value));
+    } else if (Bytecode.isJdks(type)) {
+      addJdks(value);
+    } else if (code.lambdaOf(value) instanceof Bytecode.Lambda lambda) {
+      addHandle(lambda.host(), lambda.target());
+      Stream.of(type.getInterfaces()).forEach(this::meet);
+      lambda.captured().forEach(this::value);
+    } else {
+      meet(type);
+      try {
+        Bytecode.fieldsOf(type).forEach(it -> value(Bytecode.valueOf(it, value)));
+      } catch (LinkageError _) {
+        write(UUID.randomUUID());
+      }
+      addElements(value);
+    }
+  }
+
+  private void addJdks(Object value) {
+    Class<?> type = value.getClass();
+    write(type.getName());
+    if (!addElements(value) && type != Object.class && !isStateless(type)) {
+      String text = value.toString();
+      write(text.contains(type.getName() + "@") ? UUID.randomUUID() : text);
+    }
+  }
+
+  private static boolean isStateless(Class<?> lambda) {
+    return lambda.isHidden() && lambda.getDeclaredFields().length == 0;
+  }
+
+  private boolean addElements(Object value) {
+    switch (value) {
+      case Collection<?> it -> it.forEach(this::value);
+      case Map<?, ?> it -> it.forEach((key, each) -> value(key).value(each));
+      case Optional<?> it -> value(it.orElse(null));
+      default -> {
+        return false;
+      }
+    }
+    value(
+        value instanceof SortedMap<?, ?> map
+            ? map.comparator()
+            : value instanceof SortedSet<?> set ? set.comparator() : null);
+    return true;
+  }
+
+  /** Reprise may make its objects as it decodes, so its constructors and annotations count. */
+  private void meet(@Nullable Class<?> type) {
+    write(type == null ? null : type.getName());
+    if (type == null || !code.isInJar(type) || !met.add(type)) {
+      return;
+    }
+    code.methodsOf(type).stream()
+        .filter(it -> it.name.equals("<init>") || (type.isEnum() && it.name.equals("<clinit>")))
+        .forEach(this::method);
+    try {
+      annotations(type);
+      for (Field field : Bytecode.fieldsOf(type)) {
+        write(field.getName());
+        annotations(field);
+      }
+      if (type.isSealed()) {
+        Stream.of(type.getPermittedSubclasses()).forEach(this::meet);
+      }
+    } catch (LinkageError | TypeNotPresentException e) {
+      write(e); // A library may name classes that the jar lacks.
+    }
+  }
+
+  /** A class that an annotation names, such as a converter, counts whole. */
+  CodeDigest annotations(AnnotatedElement element) {
+    for (Annotation each : element.getDeclaredAnnotations()) {
+      if (each.annotationType().getName().startsWith("kotlin.")) {
+        continue; // It describes every member of the class.
+      }
+      write(each);
+      for (var member : each.annotationType().getDeclaredMethods()) {
+        try {
+          if (member.getReturnType() == Class.class && member.trySetAccessible()) {
+            code.methodsOf((Class<?>) member.invoke(each)).forEach(this::method);
+          }
+        } catch (ReflectiveOperationException e) {
+          write(e);
+        }
+      }
+    }
+    return this;
+  }
+
+  /** The methods that the jar's code calls by name, and those that the JDK or Reprise may. */
+  private void addOverrides(Class<?> type) {
+    Set<Class<?>> lineage = Bytecode.lineage(type);
+    Set<String> outside = new HashSet<>();
+    lineage.stream()
+        .filter(it -> !code.isInJar(it))
+        .flatMap(it -> Stream.of(it.getDeclaredMethods()))
+        .forEach(it -> outside.add(it.getName()));
+    outside.remove("define");
+    for (Class<?> each : lineage) {
+      for (Method method : code.methodsOf(each)) {
+        if (!method.isStatic
+            && code.isInJar(each)
+            && !numbers.containsKey(method)
+            && (called.contains(method.signature()) || outside.contains(method.name))) {
+          write(method.name);
+          method(method);
+        }
+      }
+    }
+  }
+
+  CodeDigest method(Method method) {
+    write(
+        code.isInJar(method.owner)
+            ? number(method, reached)
+            : method.owner.getName() + method.signature());
+    return this;
+  }
+
+  private void addCode(Method method) {
+    for (Instruction each : method.code()) {
+      write(each instanceof ConstantInstruction ? "constant" : each.opcode());
+      switch (each) {
+        case ConstantInstruction it when it.constantValue() instanceof ClassDesc type ->
+            meet(Bytecode.load(method.owner, type));
+        case ConstantInstruction it -> write(it.typeKind() + " " + it.constantValue());
+        case BranchInstruction it -> write(method.placeOf(it.target()));
+        case LookupSwitchInstruction it -> addCases(method, it.cases(), it.defaultTarget());
+        case TableSwitchInstruction it -> addCases(method, it.cases(), it.defaultTarget());
+        case NewObjectInstruction it -> meet(Bytecode.load(method.owner, it.className().asSymbol()));
+        case FieldInstruction it -> addField(method, it);
+        case InvokeInstruction it ->
+            addCall(
+                method.owner,
+                it.owner().asSymbol(),
+                it.name().stringValue(),
+                it.typeSymbol(),
+                it.opcode() == Opcode.INVOKEVIRTUAL || it.opcode() == Opcode.INVOKEINTERFACE);
+        case InvokeDynamicInstruction it -> {
+          write(it.bootstrapMethod().methodName());
+          for (var argument : it.bootstrapArgs()) {
+            if (argument instanceof DirectMethodHandleDesc handle) {
+              addHandle(method.owner, handle);
+            } else {
+              write(argument);
+            }
+          }
+        }
+        default -> write(each);
+      }
+    }
+    for (var each : method.handlers()) {
+      write(each.catchType().map(it -> it.asInternalName()));
+      Stream.of(each.tryStart(), each.tryEnd(), each.handler())
+          .forEach(it -> write(method.placeOf(it)));
+    }
+  }
+
+  private void addCases(Method method, List<SwitchCase> cases, Label otherwise) {
+    write(method.placeOf(otherwise));
+    cases.forEach(it -> write(it.caseValue() + " " + method.placeOf(it.target())));
+  }
+
+  private void addHandle(Class<?> user, DirectMethodHandleDesc handle) {
+    switch (handle.kind()) {
+      case GETTER, SETTER, STATIC_GETTER, STATIC_SETTER -> write(handle);
+      case CONSTRUCTOR -> {
+        meet(Bytecode.load(user, handle.owner()));
+        write(handle.lookupDescriptor());
+      }
+      default ->
+          addCall(
+              user,
+              handle.owner(),
+              handle.methodName(),
+              MethodTypeDesc.ofDescriptor(handle.lookupDescriptor()),
+              handle.kind().name().endsWith("VIRTUAL") && !handle.methodName().startsWith("lambda$"));
+    }
+  }
+
+  private void addCall(
+      Class<?> user, ClassDesc owner, String name, MethodTypeDesc type, boolean virtual) {
+    Class<?> declared = Bytecode.load(user, owner);
+    if (virtual) {
+      called.add(name + type.descriptorString());
+      meet(declared);
+    }
+    if (declared == Pipeline.class) {
+      write(version.parameters);
+    } else if (name.startsWith("getResource") || name.equals("getBundle")) {
+      write(version.resources);
+    }
+    if (code.find(declared, name, type) instanceof Method found) {
+      method(found);
+    } else {
+      write(owner.descriptorString() + name + type.descriptorString());
+    }
+  }
+
+  private void addField(Method user, FieldInstruction field) {
+    String name = field.name().stringValue();
+    Class<?> owner = Bytecode.load(user.owner, field.owner().asSymbol());
+    if (field.opcode() == Opcode.GETSTATIC && owner != null) {
+      staticField(owner, name, field.typeSymbol());
+    } else {
+      write(name);
+      meet(owner);
+    }
+    if (field.opcode() == Opcode.PUTFIELD && !user.name.equals("<init>")) {
+      written.add(name);
+    }
+  }
+
+  /** Its class is not initialized to read it, so this takes the code that may have set it. */
+  CodeDigest staticField(Class<?> owner, String name, ClassDesc type) {
+    write(owner.getName() + "." + name);
+    if (!code.isInJar(owner) || name.startsWith("$assertions")) {
+      return this;
+    }
+    boolean mayBeFilled = Origin.mayChange(type) && !name.startsWith("$");
+    for (Class<?> each : Bytecode.lineage(owner)) {
+      for (Method method : code.methodsOf(each)) {
+        if (sets(method, Opcode.PUTSTATIC, name)) {
+          method(method);
+          mayBeFilled |= !method.name.equals(ConstantDescs.CLASS_INIT_NAME);
+        }
+      }
+    }
+    if (owner.getName().startsWith(version.home) && (mayBeFilled || !isFinal(owner, name))) {
+      write(version.parameters);
+    }
+    return this;
+  }
+
+  private static boolean isFinal(Class<?> owner, String name) {
+    try {
+      return Modifier.isFinal(owner.getDeclaredField(name).getModifiers());
+    } catch (NoSuchFieldException | LinkageError _) {
+      return false;
+    }
+  }
+
+  static boolean sets(Method method, Opcode put, String field) {
+    return method.code().stream()
+        .anyMatch(it ->
+            it instanceof FieldInstruction set
+                && set.opcode() == put
+                && set.name().equalsString(field));
+  }
+}

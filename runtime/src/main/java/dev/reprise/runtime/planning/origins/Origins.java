@@ -1,0 +1,302 @@
+package dev.reprise.runtime.planning.origins;
+
+import static dev.reprise.runtime.planning.origins.Origin.Mark.OUT;
+import static dev.reprise.runtime.planning.origins.Origin.Mark.UNKNOWN;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.Either;
+import dev.reprise.api.Format;
+import dev.reprise.api.JoinedFlow;
+import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.StateField;
+import dev.reprise.api.WindowedFlow;
+import dev.reprise.engine.graph.BroadcastTable;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.FusedStep;
+import dev.reprise.engine.graph.Joined;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.Sessions;
+import dev.reprise.engine.graph.Stage;
+import dev.reprise.runtime.planning.origins.Origin.Made;
+import dev.reprise.runtime.planning.origins.Origin.Named;
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the keys and totals of one version come from. A key that is copied or computed from an
+ * input's fields, the same on every way through the code, is known as that expression. Any other is
+ * known by a digest of all the code before it, and so changes when any of that does.
+ */
+final class Origins {
+  /** Past so many kinds of record at one point, they are taken as one that is unknown. */
+  private static final int MOST_KINDS = 32;
+
+  private static final int KEY_LEVELS = 5;
+
+  /**
+   * All that lies before a point of the graph.
+   *
+   * @param code a digest of the functions that make its values
+   * @param routes the same, with the filters that only choose among them
+   * @param written the fields that any of those may set in an existing object
+   */
+  record Past(String code, String routes, Set<String> written) {
+    static Past of(Collection<Past> all) {
+      Set<String> written = new HashSet<>();
+      all.forEach(it -> written.addAll(it.written));
+      return new Past(
+          CodeDigest.of(all.stream().map(Past::code).sorted().distinct().toList().toString()),
+          CodeDigest.of(all.stream().map(Past::routes).toList().toString()),
+          written);
+    }
+  }
+
+  /** What an operator is sent. */
+  static final class Arrivals {
+    final Set<Origin> keys = new LinkedHashSet<>();
+    final Set<Origin> values = new LinkedHashSet<>();
+    final List<Past> pasts = new ArrayList<>();
+  }
+
+  private record Point(Past past, Set<Origin> records) {}
+
+  private final CodeDigest.Version version;
+  private final Dataflow dataflow;
+  private final Plan plan;
+  private final Map<String, Arrivals> arrivals = new HashMap<>();
+  private final Map<String, Past> tables = new HashMap<>();
+
+  Origins(CodeDigest.Version version, Dataflow dataflow) {
+    this.version = version;
+    this.dataflow = dataflow;
+    this.plan = dataflow.plan(1, Map.of());
+    plan.operators().forEach(this::follow);
+  }
+
+  Arrivals at(String operator) {
+    return arrivals.computeIfAbsent(operator, _ -> new Arrivals());
+  }
+
+  /** A digest of a keyed function, and of nothing before it. */
+  String functionOf(String operator) {
+    return dataflow.stage(operator).logic() instanceof Logic.Processed<?, ?, ?, ?> it
+        ? digestOf(it.onRecord(), it.onTimer(), it.onEnd()).finish()
+        : "";
+  }
+
+  /** By name, what each of the operator's totals and orders makes of one record and of two totals. */
+  Map<String, List<Origin>> foldsOf(String operator) {
+    Stage stage = dataflow.stage(operator);
+    Map<String, Aggregate<?, ?>> folds = new TreeMap<>(stage.state().totals());
+    folds.putAll(stage.state().placings());
+    if (stage.logic() instanceof Logic.Processed<?, ?, ?, ?> it) {
+      for (StateField<?> field : it.fields()) {
+        if (field instanceof StateField.OfTotal<?, ?> total) {
+          folds.put("total " + total.name(), total.aggregate());
+        }
+      }
+    }
+    // A window that spreads wraps the aggregates of its adder, and has no others.
+    Plan.Operator adder =
+        plan.feeding(operator).stream().filter(it -> plan.spreadBy(it) != null).findAny().orElse(null);
+    if (adder != null) {
+      return foldsOf(adder.name());
+    }
+    Map<String, List<Origin>> origins = new TreeMap<>();
+    folds.forEach((name, fold) ->
+        origins.put(
+            name,
+            List.of(
+                alone(fold.ofOne(), Function.class, List.of(new Named("record"))),
+                alone(fold.merge(), BiFunction.class, List.of(new Named("a"), new Named("b"))))));
+    return origins;
+  }
+
+  private Origin alone(Object function, Class<?> kind, List<Origin> arguments) {
+    Past past = then(Past.of(List.of()), function);
+    Set<Origin> results = apply(past, function, kind, arguments);
+    return results.size() == 1 ? results.iterator().next() : new Named(past.code);
+  }
+
+  private CodeDigest digestOf(@Nullable Object... functions) {
+    var digest = new CodeDigest(version);
+    Stream.of(functions).forEach(digest::value);
+    return digest;
+  }
+
+  private Past then(Past past, @Nullable Object... functions) {
+    CodeDigest digest = digestOf(functions);
+    String own = digest.finish();
+    digest.written.addAll(past.written);
+    return new Past(CodeDigest.of(past.code + own), CodeDigest.of(past.routes + own), digest.written);
+  }
+
+  private Set<Origin> apply(Past past, Object function, Class<?> kind, List<Origin> arguments) {
+    Set<Origin> results = new LinkedHashSet<>();
+    new Calls(version, past.written)
+        .resultsOf(function, kind, arguments)
+        .forEach((type, it) -> results.add(Origin.settled(it, past.code + type)));
+    return results;
+  }
+
+  /** Calls a function with each of some origins as its first argument. */
+  private Set<Origin> applyToEach(
+      Past past, Object function, Class<?> kind, Set<Origin> firsts, Origin... others) {
+    Set<Origin> results = new LinkedHashSet<>();
+    for (Origin first : firsts) {
+      results.addAll(
+          apply(past, function, kind, Stream.concat(Stream.of(first), Stream.of(others)).toList()));
+    }
+    return results.size() > MOST_KINDS ? Set.of(new Named(past.code)) : results;
+  }
+
+  private void follow(Plan.Operator operator) {
+    Stage stage = dataflow.stage(operator.name());
+    Arrivals given = at(stage.name());
+    List<Past> pasts = new ArrayList<>(given.pasts);
+    stage.tables().stream()
+        .filter(it -> tables.containsKey(it.name()))
+        .forEach(it -> pasts.add(tables.get(it.name())));
+    Past before = Past.of(pasts);
+    if (stage.logic() instanceof BroadcastTable<?, ?, ?> table) {
+      tables.put(stage.name(), then(before, table.update()));
+    } else if (operator.ports().stream().anyMatch(it -> !it.sink())) {
+      follow(operator, stage.steps(), resultsOf(operator, stage.logic(), before));
+      for (List<FusedStep> late : stage.lateSteps()) {
+        follow(operator, late, new Point(before, Set.of(new Named(before.code + " late"))));
+      }
+      if (stage.logic() instanceof Logic.Source<?> source && source.deadLetters() != null) {
+        Past past = then(before, stage.name());
+        follow(
+            operator,
+            source.deadLetters().steps(),
+            new Point(past, Set.of(new Named(past.code + " dead"))));
+      }
+    }
+  }
+
+  private Point resultsOf(Plan.Operator operator, Logic logic, Past before) {
+    Arrivals given = at(operator.name());
+    return switch (logic) {
+      case Logic.Source<?> it -> {
+        boolean byPlace = it.format() instanceof Format.Csv csv && !csv.header();
+        Past read = then(before, operator.name(), it.format(), byPlace ? it.inputType() : null);
+        yield new Point(
+            then(read, it.eventTime() == null ? null : it.eventTime().timeMillis()),
+            Set.of(new Named(read.code)));
+      }
+      case Logic.Processed<?, ?, ?, ?> it -> {
+        Past past = then(before, it.onRecord(), it.onTimer(), it.onEnd(), it.fields());
+        Set<Origin> all =
+            new LinkedHashSet<>(
+                applyToEach(
+                    past, it.onRecord(), KeyedFlow.OnRecord.class, given.values, UNKNOWN, OUT));
+        for (Object timer : Stream.of(it.onTimer(), it.onEnd()).filter(f -> f != null).toList()) {
+          all.addAll(applyToEach(past, timer, KeyedFlow.OnTimer.class, given.keys, UNKNOWN, OUT));
+        }
+        yield new Point(past, all);
+      }
+      case Logic.Windowed<?, ?, ?> it ->
+          ofWindows(then(before, it.aggregates(), it.result()), it.result(), given);
+      case Sessions<?, ?, ?> it ->
+          ofWindows(then(before, it.aggregates(), it.result()), it.result(), given);
+      case Joined<?, ?, ?, ?> it -> {
+        Past past = then(before, it.result());
+        Set<Origin> all = new LinkedHashSet<>();
+        Set<Origin> lefts = sideOf(given, Either.Left.class);
+        for (Origin right : sideOf(given, Either.Right.class)) {
+          all.addAll(applyToEach(past, it.result(), JoinedFlow.Result.class, lefts, right, UNKNOWN));
+        }
+        yield new Point(past, all);
+      }
+      case BroadcastTable<?, ?, ?> _ -> new Point(before, Set.of());
+    };
+  }
+
+  private Point ofWindows(Past past, Object result, Arrivals given) {
+    return new Point(
+        past, applyToEach(past, result, WindowedFlow.Result.class, given.keys, UNKNOWN, UNKNOWN));
+  }
+
+  private static Set<Origin> sideOf(Arrivals given, Class<?> side) {
+    Set<Origin> values = new LinkedHashSet<>();
+    for (Origin each : given.values) {
+      if (!(each instanceof Made made)) {
+        values.add(UNKNOWN);
+      } else if (made.type() == side) {
+        values.add(made.fields().getOrDefault("value", UNKNOWN));
+      }
+    }
+    return values;
+  }
+
+  private void follow(Plan.Operator operator, List<FusedStep> steps, Point at) {
+    for (FusedStep step : steps) {
+      if (FusedStep.leaves(List.of(step)).stream().allMatch(FusedStep.ToSink.class::isInstance)) {
+        continue;
+      }
+      switch (step) {
+        case FusedStep.Mapped<?, ?> it -> follow(operator, it.next(), mapped(at, it.function()));
+        case FusedStep.FlatMapped<?, ?> it -> {
+          Past past = then(at.past, it.function());
+          follow(
+              operator,
+              it.next(),
+              new Point(past, applyToEach(past, it.function(), BiConsumer.class, at.records, OUT)));
+        }
+        case FusedStep.Filtered<?> it -> follow(operator, it.next(), filtered(at, it.keep()));
+        case FusedStep.ToEdge it -> send(operator, it.port(), it.keying(), at);
+        case FusedStep.Nearby it -> send(operator, it.port(), it.keying(), at);
+        case FusedStep.Forwarded<?> it -> {
+          Arrivals to = at(operator.ports().get(it.port()).target());
+          to.values.addAll(at.records);
+          to.pasts.add(at.past);
+        }
+        case FusedStep.ToSink<?> _ -> {}
+      }
+    }
+  }
+
+  private Point mapped(Point at, Object function) {
+    Past past = then(at.past, function);
+    return new Point(past, applyToEach(past, function, Function.class, at.records));
+  }
+
+  private Point filtered(Point at, Object keep) {
+    Past past = then(at.past, keep);
+    Set<Origin> kept = new LinkedHashSet<>(at.records);
+    if (keep instanceof FusedStep.OfClass<?> only) {
+      kept.removeIf(it -> it instanceof Made made && !only.type().isAssignableFrom(made.type()));
+    }
+    boolean changes = !past.written.equals(at.past.written);
+    return new Point(changes ? past : new Past(at.past.code, past.routes, past.written), kept);
+  }
+
+  private void send(Plan.Operator from, int port, FusedStep.Keying<?, ?, ?> keying, Point at) {
+    Arrivals to = at(from.ports().get(port).target());
+    if (plan.spreadBy(from) != null) {
+      return; // An adder's records have the keys that its window's other records have.
+    }
+    Point keys = mapped(at, keying.key());
+    for (Origin key : keys.records) {
+      Origin whole = new Calls(version, keys.past.written).spelledOut(key, keying.keyType(), KEY_LEVELS);
+      to.keys.add(Origin.settled(whole, keys.past.code + " key"));
+    }
+    Point values = mapped(at, keying.value());
+    to.values.addAll(values.records);
+    to.pasts.addAll(List.of(keys.past, values.past));
+  }
+}

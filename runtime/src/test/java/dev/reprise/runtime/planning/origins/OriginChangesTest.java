@@ -1,0 +1,195 @@
+package dev.reprise.runtime.planning.origins;
+
+import dev.reprise.fixtures.KnownBug;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each edit of one program must cast doubt on just the operators whose keys it may change. */
+class OriginChangesTest {
+  private static final String PROGRAM =
+      """
+      import dev.reprise.api.*;
+      import java.time.Duration;
+      import java.util.*;
+      public class Job implements PipelineDefinition {
+        static final String SEPARATOR = String.valueOf('-');
+        public record Sale(String card, String shop, long cents, List<String> tags) {
+          public Sale { cents = Math.abs(cents); }
+        }
+        public record Shop(String id, String region, String city) {}
+        public record Sum(String name, long cents) {}
+        public record Pair(String card, String shop) {}
+        public static class Note { public String topic; public long size; }
+        static String tidy(String card) { return card.isEmpty() ? "none" : card.trim(); }
+        static void total(String name, KeyedFlow<?, ?> flow) {
+          flow.process(name, Long.class, Long.class, (it, s, out) -> out.emit(s.set(s.orElse(0L) + 1))).writeTo("out");
+        }
+        public void define(Pipeline p) {
+          int buckets = Integer.parseInt(p.parameter("buckets", "10"));
+          long fee = Long.parseLong(p.parameter("fee", "0"));
+          var sales = p.read("sales", Sale.class).eventTime(Sale::cents, Duration.ZERO);
+          var shops = p.read("shops", Shop.class).untimed().keyBy(Shop::id).broadcast("table");
+          total("bucket", sales.keyBy(Long.class, it -> it.cents() % buckets));
+          total("pair", sales.keyBy(Pair.class, it -> new Pair(it.card(), it.shop() + SEPARATOR)));
+          total("tag", sales.keyBy(it -> it.tags().getFirst()));
+          var clean = sales.filter(it -> it.cents() > 0).map(Sum.class, it -> new Sum(tidy(it.card()), it.cents() + fee)).operator("clean");
+          total("card", clean.keyBy(Sum::name));
+          total("place", sales.keyBy(Sale::shop).reading(shops).process("enrich", Long.class, Sum.class, (sale, s, out) -> {
+            Shop shop = shops.get(sale.shop());
+            out.emit(new Sum(shop == null ? "unknown" : shop.region(), sale.cents()));
+          }).keyBy(Sum::name));
+          total("leg", sales.keyBy(Sale::card).mapValues(Sale.class, it -> it).process("track", Long.class, Sum.class, (sale, last, out) -> {
+            if (last.get() != null) { sale.tags().forEach(tag -> out.emit(new Sum(sale.shop(), 7 - last.get()))); }
+            last.set(sale.cents());
+          }).keyBy(Sum::name));
+          total("ofWindow", clean.keyBy(Sum::name).window(Windows.tumbling(Duration.ofSeconds(1)))/*spread*/
+              .aggregate("window", Sum.class, Aggregate.sum(Sum::cents), (key, w, n) -> new Sum(key, n * 2)).keyBy(Sum::name));
+          total("ofJoin", sales.keyBy(Sale::card).join(sales.keyBy(Sale::card), Duration.ZERO, Duration.ZERO)
+              .inner("join", Sum.class, (a, b) -> new Sum(a.shop(), a.cents() - b.cents())).keyBy(Sum::name));
+          total("note", p.read("notes", Note.class).untimed().map(Note.class, it -> { it.size += 3; return it; }).keyBy(it -> it.topic));
+        }
+      }
+      """;
+
+  private static final List<String> OPERATORS =
+      List.of(
+          "bucket pair tag card enrich place track leg window ofWindow join ofJoin note".split(" "));
+
+  @TempDir static Path dir;
+  private static Path first;
+
+  @BeforeAll
+  static void compileTheFirst() throws IOException {
+    first = jarOf(PROGRAM);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          % buckets | % (buckets + 1) | bucket
+          String.valueOf('-') | String.valueOf('+') | pair
+          new Pair(it.card(), it.shop() + | new Pair(it.shop(), it.card() + | pair
+          getFirst() | getLast() | tag
+          card.trim() | card.strip() | card window ofWindow
+          shop.region() | shop.city() | place
+          keyBy(Shop::id) | keyBy(Shop::city) | place
+          new Sum(sale.shop(), 7 | new Sum(sale.card(), 7 | leg
+          new Sum(sale.shop(), 7 | new Sum(tag, 7 | leg
+          last.set(sale.cents()); | var escaped = List.of(out); | leg
+          new Sum(key, n * 2) | new Sum(n > 9 ? "" : key, n * 2) | ofWindow
+          new Sum(a.shop(), | new Sum(a.card(), | ofJoin
+          it.size += 3 | it.topic += 3 | note
+          public String topic | @JsonName("subject") public String topic | note
+          Math.abs(cents) | Math.abs(cents) / 2 | bucket tag place
+          7 - last.get() | last.get() - 7 |
+          s.orElse(0L) + 1 | s.orElse(0L) + 2 |
+          it.cents() + fee | it.cents() - fee |
+          it.cents() > 0 | it.cents() > 5 |
+          n * 2 | n * 3 |
+          a.cents() - b.cents() | a.cents() + b.cents() |
+          it.size += 3 | it.size += 4 |
+          /*spread*/ | .spreading(key -> key.isEmpty()) |
+          keyBy(Sum::name) | keyBy(sum -> sum.name()) |
+          var sales = | Runnable shifts = () -> {}; var sales = |
+          """)
+  void anEditCastsDoubtOnTheKeysThatItMayChange(String was, String is, String doubted)
+      throws IOException {
+    OriginChanges changes = edited(was, is);
+    assertThat(String.join(" ", OPERATORS.stream().filter(changes::mayChangeKeysOf).toList()))
+        .isEqualTo(doubted == null ? "" : doubted);
+    assertThat(changes.changedFoldsOf("window")).isEmpty();
+  }
+
+  @Test
+  void aParameterCountsWhereItIsUsed() throws IOException {
+    assertThat(OPERATORS).filteredOn(with("buckets")::mayChangeKeysOf).containsExactly("bucket");
+    assertThat(OPERATORS).noneMatch(with("fee")::mayChangeKeysOf);
+  }
+
+  @Test
+  void aFixOfTheLastFunctionLeavesAllBeforeItAsItWas() throws IOException {
+    OriginChanges changes = edited("s.orElse(0L) + 1", "\n\ns.orElse(0L) + 2");
+    assertThat(OPERATORS).allMatch(changes::keepsAllBefore);
+    assertThat(List.of("track", "leg")).map(changes::keepsFunctionsOf).containsExactly(true, false);
+    assertThat(edited("it.cents() > 0", "true").keepsAllBefore("card")).isFalse();
+  }
+
+  @Test
+  void anAggregateThatDiffersOnlyForRareRecordsIsNamed() throws IOException {
+    assertThat(edited("sum(Sum::cents)", "sum(it -> it.cents() % 999_999)").changedFoldsOf("window"))
+        .containsExactly("aggregate 1");
+    assertThat(edited("sum(Sum::cents)", "max(Sum::cents)").changedFoldsOf("window"))
+        .containsExactly("aggregate 1");
+  }
+
+  @Test
+  void aConditionThatChoosesBetweenTwoKeysIsOnlySampled() throws IOException {
+    String both =
+        PROGRAM.replace(
+            "sales.keyBy(it -> it.tags().getFirst())",
+            """
+            sales.filter(it -> it.cents() > 99).map(String.class, Sale::card)
+                .union(sales.filter(it -> it.cents() <= 99).map(String.class, Sale::shop))
+                .keyBy(it -> it)\
+            """);
+    OriginChanges changes =
+        requireNonNull(
+            OriginChanges.between(
+                new OriginChanges.Program(jarOf(both), Map.of()),
+                new OriginChanges.Program(jarOf(both.replace(" 99", " 999")), Map.of())));
+    assertThat(changes.keepsAllBefore("tag") || changes.keepsOnlyKeyOf("tag")).isFalse();
+    KnownBug.breaks(() -> assertThat(changes.mayChangeKeysOf("tag")).isTrue());
+  }
+
+  private static OriginChanges with(String parameter) throws IOException {
+    return requireNonNull(
+        OriginChanges.between(
+            new OriginChanges.Program(first, Map.of()),
+            new OriginChanges.Program(first, Map.of(parameter, "3"))));
+  }
+
+  private static OriginChanges edited(String was, String is) throws IOException {
+    assertThat(PROGRAM).contains(was);
+    return requireNonNull(
+        OriginChanges.between(
+            new OriginChanges.Program(first, Map.of()),
+            new OriginChanges.Program(jarOf(PROGRAM.replace(was, is)), Map.of())));
+  }
+
+  private static Path jarOf(String source) throws IOException {
+    Path own = Files.createTempDirectory(dir, "job");
+    Path file = Files.writeString(own.resolve("Job.java"), source);
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "" + file))
+        .isZero();
+    Path jar = Files.createTempFile(dir, "job", ".jar");
+    try (var out = new JarOutputStream(Files.newOutputStream(jar));
+        Stream<Path> files = Files.list(own)) {
+      out.putNextEntry(new JarEntry("META-INF/services/dev.reprise.api.PipelineDefinition"));
+      out.write("Job".getBytes(UTF_8));
+      for (Path each : files.filter(it -> !it.equals(file)).toList()) {
+        out.putNextEntry(new JarEntry(each.getFileName().toString()));
+        Files.copy(each, out);
+      }
+    }
+    return jar;
+  }
+}
