@@ -1,5 +1,6 @@
 package dev.reprise.flink;
 
+import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.streaming.api.functions.co.KeyedBroadcastProcessFunction;
@@ -349,5 +350,34 @@ public class RecordsAsOnFlinkTest {
                     .process("op", TEXT, new Screening(keyed)));
     assertThat(screened.apply(true)).isEqualTo("a");
     assertThatThrownBy(() -> screened.apply(false)).hasStackTraceContaining("broadcast state");
+  }
+
+  static class Reminding extends KeyedProcessFunction<String, String, String> {
+    @Override
+    public void processElement(String line, Context context, Collector<String> out) {
+      context.timerService().registerEventTimeTimer(context.timestamp() + 1000);
+      out.collect(line);
+    }
+
+    @Override
+    public void onTimer(long time, OnTimerContext context, Collector<String> out) {
+      out.collect("timer " + time);
+    }
+  }
+
+  @Test
+  void aTimerFiresAfterTheRecordThatRaisesTheWatermarkAndBeforeTheNext() {
+    assertThat(
+            output(
+                in ->
+                    in.eventTime(Long::parseLong, Duration.ZERO)
+                        .keyBy(TEXT, _ -> "")
+                        .process("op", TEXT, new Reminding()),
+                "0",
+                "5000",
+                "5001",
+                "9000"))
+        .containsExactly(
+            "0", "5000", "timer 1000", "5001", "9000", "timer 6000", "timer 6001", "timer 10000");
   }
 }

@@ -107,6 +107,9 @@ public enum Rule {
    */
   FIRST_WORDS(8),
 
+  /** For a hosted function's timers, the watermark follows the record that raises it. */
+  WATERMARK_AFTER_RECORD(8),
+
   /** A Java {@code String} gets the text of Parquet's unmarked bytes, and not their Base64. */
   UNMARKED_TEXT(8),
 

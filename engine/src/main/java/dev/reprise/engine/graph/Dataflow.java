@@ -159,6 +159,15 @@ public final class Dataflow {
             .anyMatch(it -> !it.sink() && goesByWatermark(plan, it.target(), read));
   }
 
+  /** Whether an input's records reach a Flink function that has timers. */
+  public boolean leadsToHostedTimers(Plan plan, String input) {
+    return stages.stream()
+        .filter(it -> it.state().isHosted())
+        .filter(it -> plan.operators().stream().anyMatch(own -> own.name().equals(it.name())))
+        .filter(it -> it.logic() instanceof Logic.Processed<?, ?, ?, ?> own && own.hasTimerFunction())
+        .anyMatch(it -> sources(plan, it.name()).anyMatch(input::equals));
+  }
+
   private boolean isUntimedSource(String name) {
     return stage(name).isUntimedSource();
   }

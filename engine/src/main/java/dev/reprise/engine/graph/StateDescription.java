@@ -21,10 +21,11 @@ import java.util.function.Function;
  */
 public final class StateDescription implements StateSettings {
   private static final String WHOLE = "";
+  private static final String HOSTED = "dev.reprise.flink.";
 
   /** The packages whose functions have settings that only they know. */
   private static final List<String> LIBRARIES =
-      List.of("dev.reprise.flink.", "dev.reprise.sql.runtime.");
+      List.of(HOSTED, "dev.reprise.sql.runtime.");
 
   private final Logic logic;
   private final Map<String, Map<String, String>> parts = new TreeMap<>();
@@ -48,6 +49,11 @@ public final class StateDescription implements StateSettings {
   /** Whether the operator's functions are those of SQL or of hosted Flink code. */
   public boolean isOfLibrary() {
     return ofLibrary;
+  }
+
+  boolean isHosted() {
+    return logic instanceof Logic.Processed<?, ?, ?, ?> it
+        && it.onRecord().getClass().getName().startsWith(HOSTED);
   }
 
   /** For the library that added the operator. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * does. {@link FutureTimes} lets that in, since simulated times leap so too.
  *
  * <p>The leap is wrong at once if the input's times have kept pace with the clock. Otherwise it is
- * in doubt until times go on from there, and is wrong if it would first make a sound record late. A
+ * in doubt until times go on in like steps, and is wrong if it would first make a sound record late. A
  * live input's record that was refused stays so, also once the clock has reached its time.
  */
 final class ClockLeaps {
@@ -114,7 +114,7 @@ final class ClockLeaps {
       return Finding.WRONG_LEAP;
     }
     if (doubted != null && allowed > doubted.to() + SLACK) {
-      doubted = null;
+      doubted = goesOn(doubted, allowed) ? new Leap(doubted.from(), allowed) : null;
     }
     if (!isAhead(allowed)) {
       return isMadeLate(allowed, Math.max(before, passed)) ? Finding.MADE_LATE : Finding.NOTHING;
@@ -131,6 +131,13 @@ final class ClockLeaps {
     doubted = new Leap(before == Long.MIN_VALUE ? now - FutureTimes.LEAP : before, allowed);
     wary = true;
     return Finding.DOUBTFUL_LEAP;
+  }
+
+  /** A device in a wrong zone takes small steps after its leap. A simulation's steps are alike. */
+  private boolean goesOn(Leap leap, long allowed) {
+    return isAhead(allowed)
+        && allowed <= now + FutureTimes.LEAP
+        && allowed - leap.to() <= (leap.to() - leap.from()) / 2;
   }
 
   private boolean wasRefused(long time) {

@@ -100,6 +100,9 @@ public final class SourceTask implements Task {
   /** The watermark of the partition that is being read, before the current line. */
   private long partitionWatermark;
 
+  /** Whether a line's records go ahead of the watermark that it allows, as they do on Flink. */
+  private final boolean watermarkFollows;
+
   private boolean sawATime;
 
   private @Nullable IntToLongFunction spacing;
@@ -126,6 +129,9 @@ public final class SourceTask implements Task {
             ? null
             : new FutureTimes();
     this.judgesLeaps = futureTimes != null && start.follows(Rule.CLOCK_LEAPS);
+    this.watermarkFollows =
+        Rule.WATERMARK_AFTER_RECORD.isIn(Math.min(operator.rules(), start.rules()))
+            && dataflow.leadsToHostedTimers(plan, operator.name());
     this.anotherMayBeAhead =
         dataflow.stages().stream()
             .anyMatch(it ->
@@ -528,7 +534,10 @@ public final class SourceTask implements Task {
   /** A route that fills up in the middle of a cause goes with the watermark of its last line. */
   @Override
   public long emittedWatermark() {
-    return readingAlone ? Math.max(watermark, outbox.time() - watermarkDelay) : watermark;
+    return readingAlone
+        ? Math.max(
+            watermark, watermarkFollows ? partitionWatermark : outbox.time() - watermarkDelay)
+        : watermark;
   }
 
   /** A record has a stamp if it is in order, and no other partition holds the watermark back. */

@@ -47,6 +47,15 @@ class ClockLeapsTest {
     assertThat(read(now + 60 * MINUTE)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"15, MADE_LATE", "200, MADE_LATE", "540, NOTHING"})
+  void aLeapStaysInDoubtWhileTimesGoOnInSmallerSteps(int step, Finding expected) {
+    read(now - 30 * MINUTE);
+    assertThat(read(now + 510 * MINUTE)).isEqualTo(Finding.DOUBTFUL_LEAP);
+    assertThat(read(now + (510 + step) * MINUTE)).isEqualTo(Finding.NOTHING);
+    assertThat(read(now - 29 * MINUTE)).isEqualTo(expected);
+  }
+
   @Test
   void aRefusedRecordStaysSoOnceTheClockHasPassedIt() {
     long wrong = now - 60 * MINUTE;

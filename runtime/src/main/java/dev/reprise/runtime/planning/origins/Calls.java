@@ -1,14 +1,14 @@
 package dev.reprise.runtime.planning.origins;
 
 import java.util.function.UnaryOperator;
-import static dev.reprise.runtime.planning.origins.Origin.Mark.UNKNOWN;
+import static dev.reprise.runtime.planning.origins.ValueOrigin.Mark.UNKNOWN;
 
 import dev.reprise.api.Lookup;
 import dev.reprise.runtime.planning.origins.Bytecode.Method;
-import dev.reprise.runtime.planning.origins.Origin.Held;
-import dev.reprise.runtime.planning.origins.Origin.Made;
-import dev.reprise.runtime.planning.origins.Origin.Mark;
-import dev.reprise.runtime.planning.origins.Origin.Named;
+import dev.reprise.runtime.planning.origins.ValueOrigin.Held;
+import dev.reprise.runtime.planning.origins.ValueOrigin.Made;
+import dev.reprise.runtime.planning.origins.ValueOrigin.Mark;
+import dev.reprise.runtime.planning.origins.ValueOrigin.Named;
 import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
@@ -39,7 +39,7 @@ final class Calls {
   private final Set<String> written;
 
   /** By class, or under no name if that is not known. */
-  private final Map<String, Origin> emitted = new TreeMap<>();
+  private final Map<String, ValueOrigin> emitted = new TreeMap<>();
 
   private int depth;
   private int steps;
@@ -54,7 +54,7 @@ final class Calls {
   }
 
   /** The origins of the function's results, by class. It emits them if it is given an emitter. */
-  Map<String, Origin> resultsOf(Object function, Class<?> kind, List<Origin> arguments) {
+  Map<String, ValueOrigin> resultsOf(Object function, Class<?> kind, List<ValueOrigin> arguments) {
     var only =
         Stream.of(kind.getMethods())
             .filter(it -> Modifier.isAbstract(it.getModifiers()))
@@ -64,7 +64,7 @@ final class Calls {
         MethodTypeDesc.of(
             Bytecode.describe(only.getReturnType()),
             Stream.of(only.getParameterTypes()).map(Bytecode::describe).toList());
-    Origin result = call(kind, only.getName(), type, withFirst(new Held(function), arguments), true);
+    ValueOrigin result = call(kind, only.getName(), type, withFirst(new Held(function), arguments), true);
     if (result != null && !arguments.contains(Mark.OUT)) {
       emit(result);
     }
@@ -72,7 +72,7 @@ final class Calls {
     return steps > MOST_STEPS || emitted.get("") == UNKNOWN ? Map.of("", UNKNOWN) : emitted;
   }
 
-  private static List<Origin> withFirst(Origin first, List<Origin> rest) {
+  private static List<ValueOrigin> withFirst(ValueOrigin first, List<ValueOrigin> rest) {
     return Stream.concat(Stream.of(first), rest.stream()).toList();
   }
 
@@ -91,41 +91,41 @@ final class Calls {
     }
   }
 
-  private void emit(Origin record) {
-    emitted.merge(record instanceof Made it ? it.type().getName() : "", record, Origin::either);
+  private void emit(ValueOrigin record) {
+    emitted.merge(record instanceof Made it ? it.type().getName() : "", record, ValueOrigin::either);
   }
 
   /** An emitter that goes where it can't be followed may be given anything. */
-  void lose(Origin value) {
+  void lose(ValueOrigin value) {
     if (value == Mark.OUT) {
       emit(UNKNOWN);
     }
   }
 
-  Origin either(Origin one, Origin other) {
+  ValueOrigin either(ValueOrigin one, ValueOrigin other) {
     if (!one.equals(other)) {
       lose(one);
       lose(other);
     }
-    return Origin.either(one, other);
+    return ValueOrigin.either(one, other);
   }
 
-  static Origin constant(Object value) {
+  static ValueOrigin constant(Object value) {
     return new Named(value.getClass().getSimpleName() + " " + value);
   }
 
-  static Origin blank(@Nullable Class<?> type) {
+  static ValueOrigin blank(@Nullable Class<?> type) {
     return type == null || Bytecode.isJdks(type) ? UNKNOWN : new Made(type, Map.of());
   }
 
-  private Origin held(@Nullable Object value) {
+  private ValueOrigin held(@Nullable Object value) {
     return value == null
         ? Mark.NULL
         : CodeDigest.isConstant(value) ? constant(value) : new Held(value);
   }
 
   /** A call of a method handle in code of {@code user}. */
-  @Nullable Origin call(Class<?> user, DirectMethodHandleDesc target, List<Origin> arguments) {
+  @Nullable ValueOrigin call(Class<?> user, DirectMethodHandleDesc target, List<ValueOrigin> arguments) {
     Class<?> owner = Bytecode.load(user, target.owner());
     boolean makes = target.kind() == DirectMethodHandleDesc.Kind.CONSTRUCTOR;
     return call(
@@ -137,26 +137,26 @@ final class Calls {
   }
 
   /** Returns null if the call never returns, and for a constructor what it makes. */
-  @Nullable Origin call(
+  @Nullable ValueOrigin call(
       @Nullable Class<?> owner,
       String name,
       MethodTypeDesc type,
-      List<Origin> arguments,
+      List<ValueOrigin> arguments,
       boolean virtual) {
-    Origin receiver = virtual ? arguments.getFirst() : UNKNOWN;
+    ValueOrigin receiver = virtual ? arguments.getFirst() : UNKNOWN;
     if (receiver == Mark.OUT && name.equals("emit")) {
       emit(arguments.getLast());
       return UNKNOWN;
     } else if (receiver instanceof Held held && isCopier(held.value)) {
       return arguments.getLast();
     } else if (receiver instanceof Held held && held.value instanceof Lookup && name.equals("get")) {
-      return Origin.computed(
+      return ValueOrigin.computed(
           new CodeDigest(version).value(held.value).finish(),
           arguments.subList(1, arguments.size()));
     } else if (receiver instanceof Held held
         && code.lambdaOf(held.value) instanceof Bytecode.Lambda lambda
         && lambda.method().equals(name)) {
-      List<Origin> all = new ArrayList<>();
+      List<ValueOrigin> all = new ArrayList<>();
       lambda.captured().forEach(it -> all.add(held(it)));
       all.addAll(arguments.subList(1, arguments.size()));
       return all.size() == lambda.target().invocationType().parameterCount()
@@ -173,12 +173,12 @@ final class Calls {
           case Mark _ when virtual && !Modifier.isFinal(owner.getModifiers()) -> List.of();
           case Mark _ -> List.of(owner);
         };
-    Origin result = classes.isEmpty() ? unfollowed(arguments) : null;
+    ValueOrigin result = classes.isEmpty() ? unfollowed(arguments) : null;
     for (Class<?> each : classes) {
       Method method = code.find(each, name, type);
       // A private method is not overridden, though a subclass may have one of its name.
       Method own = name.startsWith("lambda$") ? code.find(owner, name, type) : method;
-      Origin one = own == null ? ofJdk(owner, name, type, arguments) : enter(own, arguments);
+      ValueOrigin one = own == null ? ofJdk(owner, name, type, arguments) : enter(own, arguments);
       result = result == null ? one : one == null ? result : either(result, one);
     }
     return result;
@@ -198,35 +198,35 @@ final class Calls {
         : List.of(type);
   }
 
-  private Origin unfollowed(List<Origin> arguments) {
+  private ValueOrigin unfollowed(List<ValueOrigin> arguments) {
     arguments.forEach(this::lose);
     return UNKNOWN;
   }
 
-  private @Nullable Origin enter(Method method, List<Origin> arguments) {
+  private @Nullable ValueOrigin enter(Method method, List<ValueOrigin> arguments) {
     if (depth == DEEPEST || (!arguments.isEmpty() && arguments.stream().allMatch(UNKNOWN::equals))) {
       return unfollowed(arguments);
     }
     depth++;
-    Origin result = Follower.follow(this, method, arguments);
+    ValueOrigin result = Follower.follow(this, method, arguments);
     depth--;
     return result == UNKNOWN
             && method.isStatic
             && !arguments.isEmpty()
             && hasOnlyConstants(method.type)
             && arguments.stream().allMatch(Named.class::isInstance)
-        ? Origin.computed(new CodeDigest(version).method(method).finish(), arguments)
+        ? ValueOrigin.computed(new CodeDigest(version).method(method).finish(), arguments)
         : result;
   }
 
   private static boolean hasOnlyConstants(MethodTypeDesc type) {
     return type.returnType().descriptorString().charAt(0) != 'V'
-        && Origin.isConstant(type.returnType())
+        && ValueOrigin.isConstant(type.returnType())
         && type.parameterList().stream()
-            .allMatch(it -> Origin.isConstant(it) || it.displayName().equals("CharSequence"));
+            .allMatch(it -> ValueOrigin.isConstant(it) || it.displayName().equals("CharSequence"));
   }
 
-  private Origin ofJdk(Class<?> owner, String name, MethodTypeDesc type, List<Origin> arguments) {
+  private ValueOrigin ofJdk(Class<?> owner, String name, MethodTypeDesc type, List<ValueOrigin> arguments) {
     boolean boxes =
         name.equals("valueOf")
             && type.parameterCount() == 1
@@ -241,21 +241,21 @@ final class Calls {
     boolean computes =
         owner.isEnum()
             ? name.equals("name")
-            : Origin.isConstant(Bytecode.describe(owner))
+            : ValueOrigin.isConstant(Bytecode.describe(owner))
                 && !arguments.isEmpty()
                 && !name.equals("now");
     return computes && hasOnlyConstants(type)
-        ? Origin.computed(owner.getName() + "." + name + type.descriptorString(), arguments)
+        ? ValueOrigin.computed(owner.getName() + "." + name + type.descriptorString(), arguments)
         : unfollowed(arguments);
   }
 
-  Origin staticField(@Nullable Class<?> owner, String name, ClassDesc type) {
-    return owner != null && Origin.isConstant(type)
+  ValueOrigin staticField(@Nullable Class<?> owner, String name, ClassDesc type) {
+    return owner != null && ValueOrigin.isConstant(type)
         ? new Named(new CodeDigest(version).staticField(owner, name, type).finish())
         : UNKNOWN;
   }
 
-  Origin field(Origin holder, @Nullable Class<?> owner, String name, ClassDesc type) {
+  ValueOrigin field(ValueOrigin holder, @Nullable Class<?> owner, String name, ClassDesc type) {
     Field field =
         owner == null
             ? null
@@ -271,13 +271,13 @@ final class Calls {
       return isFinal && field.getDeclaringClass().isInstance(held.value)
           ? held(Bytecode.valueOf(field, held.value))
           : UNKNOWN;
-    } else if (Origin.mayChange(type) || (!isFinal && written.contains(name))) {
+    } else if (ValueOrigin.mayChange(type) || (!isFinal && written.contains(name))) {
       return UNKNOWN;
     }
     return holder instanceof Made made
         ? made.fields().getOrDefault(name, UNKNOWN)
         : holder instanceof Named
-            ? Origin.computed(name + decodingOf(field), List.of(holder))
+            ? ValueOrigin.computed(name + decodingOf(field), List.of(holder))
             : UNKNOWN;
   }
 
@@ -303,11 +303,11 @@ final class Calls {
         }
         continue;
       }
-      List<Origin> given =
+      List<ValueOrigin> given =
           owner.isRecord()
               ? Stream.of(owner.getRecordComponents())
                   .map(RecordComponent::getName)
-                  .<Origin>map(Named::new)
+                  .<ValueOrigin>map(Named::new)
                   .toList()
               : Collections.nCopies(method.type.parameterCount(), new Named("given"));
       if (enter(method, withFirst(blank(owner), given)) instanceof Made result
@@ -321,8 +321,8 @@ final class Calls {
   }
 
   /** A key as its codec sees it, with the fields of each of the pipeline's classes. */
-  Origin spelledOut(Origin value, Class<?> type, int levels) {
-    if (Origin.mayChange(Bytecode.describe(type))) {
+  ValueOrigin spelledOut(ValueOrigin value, Class<?> type, int levels) {
+    if (ValueOrigin.mayChange(Bytecode.describe(type))) {
       return UNKNOWN;
     } else if (!code.isInJar(type) || type.isEnum() || value == UNKNOWN) {
       return value;
@@ -331,9 +331,9 @@ final class Calls {
     if (levels == 0 || Modifier.isAbstract(actual.getModifiers())) {
       return UNKNOWN;
     }
-    Map<String, Origin> fields = new TreeMap<>();
+    Map<String, ValueOrigin> fields = new TreeMap<>();
     for (Field each : Bytecode.fieldsOf(actual)) {
-      Origin part = field(value, actual, each.getName(), Bytecode.describe(each.getType()));
+      ValueOrigin part = field(value, actual, each.getName(), Bytecode.describe(each.getType()));
       fields.put(each.getName(), spelledOut(part, each.getType(), levels - 1));
     }
     return new Made(actual, fields);

@@ -132,7 +132,7 @@ final class CodeDigest {
 
   static boolean isConstant(Object value) {
     return Bytecode.isJdks(value.getClass())
-        && Origin.isConstant(Bytecode.describe(value.getClass()));
+        && ValueOrigin.isConstant(Bytecode.describe(value.getClass()));
   }
 
   /** Such objects lead to every other function of the pipeline. */
@@ -390,7 +390,7 @@ final class CodeDigest {
     if (!code.isInJar(owner) || name.startsWith("$assertions")) {
       return this;
     }
-    boolean mayBeFilled = Origin.mayChange(type) && !name.startsWith("$");
+    boolean mayBeFilled = ValueOrigin.mayChange(type) && !name.startsWith("$");
     for (Class<?> each : Bytecode.lineage(owner)) {
       for (Method method : code.methodsOf(each)) {
         if (sets(method, Opcode.PUTSTATIC, name)) {

@@ -1,12 +1,12 @@
 package dev.reprise.runtime.planning.origins;
 
-import static dev.reprise.runtime.planning.origins.Origin.Mark.UNKNOWN;
+import static dev.reprise.runtime.planning.origins.ValueOrigin.Mark.UNKNOWN;
 import static java.lang.classfile.TypeKind.INT;
 import static java.lang.classfile.TypeKind.REFERENCE;
 
 import dev.reprise.runtime.planning.origins.Bytecode.Method;
-import dev.reprise.runtime.planning.origins.Origin.Made;
-import dev.reprise.runtime.planning.origins.Origin.Mark;
+import dev.reprise.runtime.planning.origins.ValueOrigin.Made;
+import dev.reprise.runtime.planning.origins.ValueOrigin.Mark;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
@@ -48,9 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
   private final Calls calls;
   private final Method method;
-  private final Map<Integer, Frame> frames = new TreeMap<>();
+  private final Map<Integer, Slots> frames = new TreeMap<>();
   private final TreeSet<Integer> open = new TreeSet<>();
-  private @Nullable Origin result;
+  private @Nullable ValueOrigin result;
 
   private Follower(Calls calls, Method method) {
     this.calls = calls;
@@ -62,8 +62,8 @@ final class Follower {
    *
    * @param arguments begin with the receiver, if there is one
    */
-  static @Nullable Origin follow(Calls calls, Method method, List<Origin> arguments) {
-    var start = new Frame();
+  static @Nullable ValueOrigin follow(Calls calls, Method method, List<ValueOrigin> arguments) {
+    var start = new Slots();
     int first = method.isStatic ? 0 : 1;
     for (int i = 0, slot = 0; i < arguments.size(); i++) {
       start.store(slot, arguments.get(i));
@@ -74,10 +74,10 @@ final class Follower {
     return follower.run();
   }
 
-  private @Nullable Origin run() {
+  private @Nullable ValueOrigin run() {
     List<Instruction> code = method.code();
     for (Integer place; (place = open.pollFirst()) != null; ) {
-      Frame frame = frames.getOrDefault(place, new Frame()).copy();
+      Slots frame = frames.getOrDefault(place, new Slots()).copy();
       for (var each : method.handlers()) {
         if (method.placeOf(each.tryStart()) <= place && place < method.placeOf(each.tryEnd())) {
           jump(each.handler(), frame.atHandler());
@@ -92,19 +92,19 @@ final class Follower {
     return result;
   }
 
-  private void reach(int place, Frame frame) {
-    Frame known = frames.putIfAbsent(place, frame.copy());
+  private void reach(int place, Slots frame) {
+    Slots known = frames.putIfAbsent(place, frame.copy());
     if (known == null || known.merge(frame, calls::lose)) {
       open.add(place);
     }
   }
 
-  private void jump(Label target, Frame frame) {
+  private void jump(Label target, Slots frame) {
     reach(method.placeOf(target), frame);
   }
 
   /** Returns whether the next instruction may follow. */
-  private boolean step(Instruction instruction, Frame frame) {
+  private boolean step(Instruction instruction, Slots frame) {
     switch (instruction) {
       case LoadInstruction it -> frame.push(it.typeKind(), frame.local(it.slot()));
       case StoreInstruction it -> frame.store(it.slot(), frame.pop(it.typeKind()));
@@ -117,7 +117,7 @@ final class Follower {
       case OperatorInstruction it -> operate(it, frame);
       case ConvertInstruction it ->
           frame.push(
-              it.toType(), Origin.computed(it.opcode().name(), List.of(frame.pop(it.fromType()))));
+              it.toType(), ValueOrigin.computed(it.opcode().name(), List.of(frame.pop(it.fromType()))));
       case FieldInstruction it -> access(it, frame);
       case InvokeInstruction it -> {
         return invoke(it, frame);
@@ -138,7 +138,7 @@ final class Follower {
         return choose(it.cases(), it.defaultTarget(), frame);
       }
       case ReturnInstruction it -> {
-        Origin value = method.name.equals("<init>") ? frame.local(0) : frame.pop(it.typeKind());
+        ValueOrigin value = method.name.equals("<init>") ? frame.local(0) : frame.pop(it.typeKind());
         result = result == null ? value : calls.either(result, value);
         return false;
       }
@@ -163,30 +163,30 @@ final class Follower {
     return true;
   }
 
-  private static void replaceByUnknown(Frame frame, int slots, TypeKind kind) {
+  private static void replaceByUnknown(Slots frame, int slots, TypeKind kind) {
     for (int i = 0; i < slots; i++) {
       frame.pop(INT);
     }
     frame.push(kind, UNKNOWN);
   }
 
-  private static void operate(OperatorInstruction it, Frame frame) {
+  private static void operate(OperatorInstruction it, Slots frame) {
     String name = it.opcode().name();
     if (it.opcode() == Opcode.ARRAYLENGTH) {
       replaceByUnknown(frame, 1, INT);
       return;
     }
-    List<Origin> operands = new ArrayList<>();
+    List<ValueOrigin> operands = new ArrayList<>();
     if (!name.endsWith("NEG")) {
       operands.add(frame.pop(name.contains("SH") ? INT : it.typeKind()));
     }
     operands.addFirst(frame.pop(it.typeKind()));
-    frame.push(name.contains("CMP") ? INT : it.typeKind(), Origin.computed(name, operands));
+    frame.push(name.contains("CMP") ? INT : it.typeKind(), ValueOrigin.computed(name, operands));
   }
 
   /** No way leads on from a cast that an object which was made fails. */
-  private boolean check(TypeCheckInstruction it, Frame frame) {
-    Origin value = frame.pop(REFERENCE);
+  private boolean check(TypeCheckInstruction it, Slots frame) {
+    ValueOrigin value = frame.pop(REFERENCE);
     boolean casts = it.opcode() == Opcode.CHECKCAST;
     frame.push(REFERENCE, casts ? value : UNKNOWN);
     return !(casts
@@ -195,7 +195,7 @@ final class Follower {
         && !wanted.isAssignableFrom(made.type()));
   }
 
-  private boolean branch(BranchInstruction it, Frame frame) {
+  private boolean branch(BranchInstruction it, Slots frame) {
     String name = it.opcode().name();
     boolean always = name.startsWith("GOTO");
     if (!always) {
@@ -205,7 +205,7 @@ final class Follower {
     return !always;
   }
 
-  private boolean choose(List<SwitchCase> cases, Label otherwise, Frame frame) {
+  private boolean choose(List<SwitchCase> cases, Label otherwise, Slots frame) {
     frame.pop(INT);
     cases.forEach(it -> jump(it.target(), frame));
     jump(otherwise, frame);
@@ -213,7 +213,7 @@ final class Follower {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void access(FieldInstruction it, Frame frame) {
+  private void access(FieldInstruction it, Slots frame) {
     TypeKind kind = TypeKind.from(it.typeSymbol());
     String name = it.name().stringValue();
     Class<?> owner = Bytecode.load(method.owner, it.owner().asSymbol());
@@ -223,8 +223,8 @@ final class Follower {
           frame.push(kind, calls.field(frame.pop(REFERENCE), owner, name, it.typeSymbol()));
       case PUTSTATIC -> calls.lose(frame.pop(kind));
       default -> {
-        Origin value = frame.pop(kind);
-        Origin holder = frame.pop(REFERENCE);
+        ValueOrigin value = frame.pop(kind);
+        ValueOrigin holder = frame.pop(REFERENCE);
         calls.lose(value);
         if (method.name.equals("<init>") && holder == frame.local(0) && holder instanceof Made m) {
           frame.replace(holder, m.with(name, value));
@@ -235,13 +235,13 @@ final class Follower {
     }
   }
 
-  private boolean invoke(InvokeInstruction it, Frame frame) {
-    List<Origin> arguments = frame.popArguments(it.typeSymbol());
+  private boolean invoke(InvokeInstruction it, Slots frame) {
+    List<ValueOrigin> arguments = frame.popArguments(it.typeSymbol());
     if (it.opcode() != Opcode.INVOKESTATIC) {
       arguments.addFirst(frame.pop(REFERENCE));
     }
     String name = it.name().stringValue();
-    Origin value =
+    ValueOrigin value =
         calls.call(
             Bytecode.load(method.owner, it.owner().asSymbol()),
             name,
@@ -257,9 +257,9 @@ final class Follower {
     return true;
   }
 
-  private void link(InvokeDynamicInstruction it, Frame frame) {
-    List<Origin> arguments = frame.popArguments(it.typeSymbol());
-    Origin value = UNKNOWN;
+  private void link(InvokeDynamicInstruction it, Slots frame) {
+    List<ValueOrigin> arguments = frame.popArguments(it.typeSymbol());
+    ValueOrigin value = UNKNOWN;
     if (Bytecode.targetOf(it) instanceof DirectMethodHandleDesc target) {
       if (arguments.contains(Mark.OUT)) { // Whoever calls the lambda, this is what it emits.
         while (arguments.size() < target.invocationType().parameterCount()) {
@@ -268,8 +268,8 @@ final class Follower {
         var _ = calls.call(method.owner, target, arguments);
       }
     } else if (it.name().stringValue().startsWith("makeConcat")
-        && it.typeSymbol().parameterList().stream().allMatch(Origin::isConstant)) {
-      value = Origin.computed("" + it.bootstrapArgs() + it.typeSymbol(), arguments);
+        && it.typeSymbol().parameterList().stream().allMatch(ValueOrigin::isConstant)) {
+      value = ValueOrigin.computed("" + it.bootstrapArgs() + it.typeSymbol(), arguments);
     }
     frame.push(TypeKind.from(it.typeSymbol().returnType()), value);
   }

@@ -32,7 +32,7 @@ public final class OriginChanges {
 
   /** All that is compared of one operator. */
   private record Summary(
-      Set<Origin> keys, Past past, String function, Map<String, List<Origin>> folds) {}
+      Set<ValueOrigin> keys, Past past, String function, Map<String, List<ValueOrigin>> folds) {}
 
   private final Map<String, Summary> was;
   private final Map<String, Summary> is;
@@ -109,8 +109,8 @@ public final class OriginChanges {
     return !areAllAmong(before.keys, now.keys) && !areAllAmong(now.keys, before.keys);
   }
 
-  private static boolean areAllAmong(Set<Origin> some, Set<Origin> others) {
-    return some.stream().allMatch(one -> others.stream().anyMatch(it -> Origin.agree(one, it)));
+  private static boolean areAllAmong(Set<ValueOrigin> some, Set<ValueOrigin> others) {
+    return some.stream().allMatch(one -> others.stream().anyMatch(it -> ValueOrigin.agree(one, it)));
   }
 
   /** Whether all the functions before the operator are as they were, its filters too. */
@@ -141,8 +141,8 @@ public final class OriginChanges {
     Set<String> names = new TreeSet<>();
     if (was.get(operator) instanceof Summary before && is.get(operator) instanceof Summary now) {
       before.folds.forEach((name, old) -> {
-        List<Origin> parts = now.folds.getOrDefault(name, old);
-        if (!IntStream.range(0, old.size()).allMatch(i -> Origin.agree(old.get(i), parts.get(i)))) {
+        List<ValueOrigin> parts = now.folds.getOrDefault(name, old);
+        if (!IntStream.range(0, old.size()).allMatch(i -> ValueOrigin.agree(old.get(i), parts.get(i)))) {
           names.add(name);
         }
       });

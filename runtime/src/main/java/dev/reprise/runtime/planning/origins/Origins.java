@@ -1,7 +1,7 @@
 package dev.reprise.runtime.planning.origins;
 
-import static dev.reprise.runtime.planning.origins.Origin.Mark.OUT;
-import static dev.reprise.runtime.planning.origins.Origin.Mark.UNKNOWN;
+import static dev.reprise.runtime.planning.origins.ValueOrigin.Mark.OUT;
+import static dev.reprise.runtime.planning.origins.ValueOrigin.Mark.UNKNOWN;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Either;
@@ -17,8 +17,8 @@ import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Sessions;
 import dev.reprise.engine.graph.Stage;
-import dev.reprise.runtime.planning.origins.Origin.Made;
-import dev.reprise.runtime.planning.origins.Origin.Named;
+import dev.reprise.runtime.planning.origins.ValueOrigin.Made;
+import dev.reprise.runtime.planning.origins.ValueOrigin.Named;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -66,12 +66,12 @@ final class Origins {
 
   /** What an operator is sent. */
   static final class Arrivals {
-    final Set<Origin> keys = new LinkedHashSet<>();
-    final Set<Origin> values = new LinkedHashSet<>();
+    final Set<ValueOrigin> keys = new LinkedHashSet<>();
+    final Set<ValueOrigin> values = new LinkedHashSet<>();
     final List<Past> pasts = new ArrayList<>();
   }
 
-  private record Point(Past past, Set<Origin> records) {}
+  private record Point(Past past, Set<ValueOrigin> records) {}
 
   private final CodeDigest.Version version;
   private final Dataflow dataflow;
@@ -98,7 +98,7 @@ final class Origins {
   }
 
   /** By name, what each of the operator's totals and orders makes of one record and of two totals. */
-  Map<String, List<Origin>> foldsOf(String operator) {
+  Map<String, List<ValueOrigin>> foldsOf(String operator) {
     Stage stage = dataflow.stage(operator);
     Map<String, Aggregate<?, ?>> folds = new TreeMap<>(stage.state().totals());
     folds.putAll(stage.state().placings());
@@ -115,7 +115,7 @@ final class Origins {
     if (adder != null) {
       return foldsOf(adder.name());
     }
-    Map<String, List<Origin>> origins = new TreeMap<>();
+    Map<String, List<ValueOrigin>> origins = new TreeMap<>();
     folds.forEach((name, fold) ->
         origins.put(
             name,
@@ -125,9 +125,9 @@ final class Origins {
     return origins;
   }
 
-  private Origin alone(Object function, Class<?> kind, List<Origin> arguments) {
+  private ValueOrigin alone(Object function, Class<?> kind, List<ValueOrigin> arguments) {
     Past past = then(Past.of(List.of()), function);
-    Set<Origin> results = apply(past, function, kind, arguments);
+    Set<ValueOrigin> results = apply(past, function, kind, arguments);
     return results.size() == 1 ? results.iterator().next() : new Named(past.code);
   }
 
@@ -144,19 +144,19 @@ final class Origins {
     return new Past(CodeDigest.of(past.code + own), CodeDigest.of(past.routes + own), digest.written);
   }
 
-  private Set<Origin> apply(Past past, Object function, Class<?> kind, List<Origin> arguments) {
-    Set<Origin> results = new LinkedHashSet<>();
+  private Set<ValueOrigin> apply(Past past, Object function, Class<?> kind, List<ValueOrigin> arguments) {
+    Set<ValueOrigin> results = new LinkedHashSet<>();
     new Calls(version, past.written)
         .resultsOf(function, kind, arguments)
-        .forEach((type, it) -> results.add(Origin.settled(it, past.code + type)));
+        .forEach((type, it) -> results.add(ValueOrigin.settled(it, past.code + type)));
     return results;
   }
 
   /** Calls a function with each of some origins as its first argument. */
-  private Set<Origin> applyToEach(
-      Past past, Object function, Class<?> kind, Set<Origin> firsts, Origin... others) {
-    Set<Origin> results = new LinkedHashSet<>();
-    for (Origin first : firsts) {
+  private Set<ValueOrigin> applyToEach(
+      Past past, Object function, Class<?> kind, Set<ValueOrigin> firsts, ValueOrigin... others) {
+    Set<ValueOrigin> results = new LinkedHashSet<>();
+    for (ValueOrigin first : firsts) {
       results.addAll(
           apply(past, function, kind, Stream.concat(Stream.of(first), Stream.of(others)).toList()));
     }
@@ -200,7 +200,7 @@ final class Origins {
       }
       case Logic.Processed<?, ?, ?, ?> it -> {
         Past past = then(before, it.onRecord(), it.onTimer(), it.onEnd(), it.fields());
-        Set<Origin> all =
+        Set<ValueOrigin> all =
             new LinkedHashSet<>(
                 applyToEach(
                     past, it.onRecord(), KeyedFlow.OnRecord.class, given.values, UNKNOWN, OUT));
@@ -215,9 +215,9 @@ final class Origins {
           ofWindows(then(before, it.aggregates(), it.result()), it.result(), given);
       case Joined<?, ?, ?, ?> it -> {
         Past past = then(before, it.result());
-        Set<Origin> all = new LinkedHashSet<>();
-        Set<Origin> lefts = sideOf(given, Either.Left.class);
-        for (Origin right : sideOf(given, Either.Right.class)) {
+        Set<ValueOrigin> all = new LinkedHashSet<>();
+        Set<ValueOrigin> lefts = sideOf(given, Either.Left.class);
+        for (ValueOrigin right : sideOf(given, Either.Right.class)) {
           all.addAll(applyToEach(past, it.result(), JoinedFlow.Result.class, lefts, right, UNKNOWN));
         }
         yield new Point(past, all);
@@ -231,9 +231,9 @@ final class Origins {
         past, applyToEach(past, result, WindowedFlow.Result.class, given.keys, UNKNOWN, UNKNOWN));
   }
 
-  private static Set<Origin> sideOf(Arrivals given, Class<?> side) {
-    Set<Origin> values = new LinkedHashSet<>();
-    for (Origin each : given.values) {
+  private static Set<ValueOrigin> sideOf(Arrivals given, Class<?> side) {
+    Set<ValueOrigin> values = new LinkedHashSet<>();
+    for (ValueOrigin each : given.values) {
       if (!(each instanceof Made made)) {
         values.add(UNKNOWN);
       } else if (made.type() == side) {
@@ -277,7 +277,7 @@ final class Origins {
 
   private Point filtered(Point at, Object keep) {
     Past past = then(at.past, keep);
-    Set<Origin> kept = new LinkedHashSet<>(at.records);
+    Set<ValueOrigin> kept = new LinkedHashSet<>(at.records);
     if (keep instanceof FusedStep.OfClass<?> only) {
       kept.removeIf(it -> it instanceof Made made && !only.type().isAssignableFrom(made.type()));
     }
@@ -291,9 +291,9 @@ final class Origins {
       return; // An adder's records have the keys that its window's other records have.
     }
     Point keys = mapped(at, keying.key());
-    for (Origin key : keys.records) {
-      Origin whole = new Calls(version, keys.past.written).spelledOut(key, keying.keyType(), KEY_LEVELS);
-      to.keys.add(Origin.settled(whole, keys.past.code + " key"));
+    for (ValueOrigin key : keys.records) {
+      ValueOrigin whole = new Calls(version, keys.past.written).spelledOut(key, keying.keyType(), KEY_LEVELS);
+      to.keys.add(ValueOrigin.settled(whole, keys.past.code + " key"));
     }
     Point values = mapped(at, keying.value());
     to.values.addAll(values.records);

@@ -1,6 +1,6 @@
 package dev.reprise.runtime.planning.origins;
 
-import dev.reprise.runtime.planning.origins.Origin.Mark;
+import dev.reprise.runtime.planning.origins.ValueOrigin.Mark;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.MethodTypeDesc;
@@ -9,61 +9,61 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** The origins in a method's locals and on its stack. A long or a double fills two slots. */
-final class Frame {
-  private final List<Origin> locals;
-  private final List<Origin> stack;
+final class Slots {
+  private final List<ValueOrigin> locals;
+  private final List<ValueOrigin> stack;
 
-  Frame() {
+  Slots() {
     this(List.of(), List.of());
   }
 
-  private Frame(List<Origin> locals, List<Origin> stack) {
+  private Slots(List<ValueOrigin> locals, List<ValueOrigin> stack) {
     this.locals = new ArrayList<>(locals);
     this.stack = new ArrayList<>(stack);
   }
 
-  Frame copy() {
-    return new Frame(locals, stack);
+  Slots copy() {
+    return new Slots(locals, stack);
   }
 
-  Frame atHandler() {
-    return new Frame(locals, List.of(Mark.UNKNOWN));
+  Slots atHandler() {
+    return new Slots(locals, List.of(Mark.UNKNOWN));
   }
 
-  Origin local(int slot) {
+  ValueOrigin local(int slot) {
     return slot < locals.size() ? locals.get(slot) : Mark.UNKNOWN;
   }
 
-  void store(int slot, Origin value) {
+  void store(int slot, ValueOrigin value) {
     while (locals.size() <= slot) {
       locals.add(Mark.UNKNOWN);
     }
     locals.set(slot, value);
   }
 
-  void push(TypeKind kind, Origin value) {
+  void push(TypeKind kind, ValueOrigin value) {
     for (int i = 0; i < kind.slotSize(); i++) {
       stack.add(value);
     }
   }
 
-  Origin pop(TypeKind kind) {
-    Origin value = Mark.UNKNOWN;
+  ValueOrigin pop(TypeKind kind) {
+    ValueOrigin value = Mark.UNKNOWN;
     for (int i = 0; i < kind.slotSize(); i++) {
       value = stack.removeLast();
     }
     return value;
   }
 
-  List<Origin> popArguments(MethodTypeDesc type) {
-    List<Origin> arguments = new ArrayList<>();
+  List<ValueOrigin> popArguments(MethodTypeDesc type) {
+    List<ValueOrigin> arguments = new ArrayList<>();
     type.parameterList().reversed().forEach(it -> arguments.addFirst(pop(TypeKind.from(it))));
     return arguments;
   }
 
   /** Puts an object whose fields have been set in each place of the one that it was. */
   @SuppressWarnings("ReferenceEquality") // Two new objects are equal until they have fields.
-  void replace(Origin was, Origin is) {
+  void replace(ValueOrigin was, ValueOrigin is) {
     locals.replaceAll(it -> it == was ? is : it);
     stack.replaceAll(it -> it == was ? is : it);
   }
@@ -92,7 +92,7 @@ final class Frame {
    *
    * @param lost is told of each origin that becomes unknown
    */
-  boolean merge(Frame other, Consumer<Origin> lost) {
+  boolean merge(Slots other, Consumer<ValueOrigin> lost) {
     boolean changed = false;
     for (int i = 0; i < locals.size(); i++) {
       changed |= merge(locals, i, other.local(i), lost);
@@ -103,9 +103,9 @@ final class Frame {
     return changed;
   }
 
-  private static boolean merge(List<Origin> slots, int slot, Origin other, Consumer<Origin> lost) {
-    Origin was = slots.get(slot);
-    Origin is = Origin.either(was, other);
+  private static boolean merge(List<ValueOrigin> slots, int slot, ValueOrigin other, Consumer<ValueOrigin> lost) {
+    ValueOrigin was = slots.get(slot);
+    ValueOrigin is = ValueOrigin.either(was, other);
     if (is == Mark.UNKNOWN) {
       lost.accept(was);
       lost.accept(other);

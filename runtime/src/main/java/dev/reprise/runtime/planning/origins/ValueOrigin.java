@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** Where a value comes from. Two versions whose origins are equal make one value of one record. */
-sealed interface Origin {
+sealed interface ValueOrigin {
   /** The JDK's classes whose objects can't change, and whose methods only compute. */
   Pattern CONSTANTS =
       Pattern.compile(
@@ -15,7 +15,7 @@ sealed interface Origin {
               + "|math/\\w+|util/(UUID|Locale)|time/(?!Clock|InstantSource)\\w+"
               + "|time/temporal/Chrono(Unit|Field));");
 
-  enum Mark implements Origin {
+  enum Mark implements ValueOrigin {
     /** It depends on a branch, on state, or on code that was not followed. */
     UNKNOWN,
     NULL,
@@ -24,19 +24,19 @@ sealed interface Origin {
   }
 
   /** An expression over an input's fields, or the name of a value that some code computes. */
-  record Named(String text) implements Origin {}
+  record Named(String text) implements ValueOrigin {}
 
   /** An object that the code has made. */
-  record Made(Class<?> type, Map<String, Origin> fields) implements Origin {
-    Made with(String field, Origin value) {
-      Map<String, Origin> all = new TreeMap<>(fields);
+  record Made(Class<?> type, Map<String, ValueOrigin> fields) implements ValueOrigin {
+    Made with(String field, ValueOrigin value) {
+      Map<String, ValueOrigin> all = new TreeMap<>(fields);
       all.put(field, value);
       return new Made(type, all);
     }
   }
 
   /** An object that exists once the pipeline is defined, as a function does. */
-  final class Held implements Origin {
+  final class Held implements ValueOrigin {
     final Object value;
 
     Held(Object value) {
@@ -68,9 +68,9 @@ sealed interface Origin {
   }
 
   /** The result of an operation that depends on its operands alone. */
-  static Origin computed(String operation, List<Origin> operands) {
+  static ValueOrigin computed(String operation, List<ValueOrigin> operands) {
     var text = new StringBuilder(operation);
-    for (Origin each : operands) {
+    for (ValueOrigin each : operands) {
       if (!(each instanceof Named(String own))) {
         return Mark.UNKNOWN;
       }
@@ -80,7 +80,7 @@ sealed interface Origin {
   }
 
   /** What is known of a value that may be either. */
-  static Origin either(Origin one, Origin other) {
+  static ValueOrigin either(ValueOrigin one, ValueOrigin other) {
     if (one.equals(other) || (one instanceof Made && other == Mark.NULL)) {
       return one;
     } else if (one == Mark.NULL && other instanceof Made) {
@@ -88,7 +88,7 @@ sealed interface Origin {
     } else if (one instanceof Made first
         && other instanceof Made second
         && first.type.equals(second.type)) {
-      Map<String, Origin> fields = new TreeMap<>();
+      Map<String, ValueOrigin> fields = new TreeMap<>();
       first.fields.keySet().forEach(name -> fields.put(name, Mark.UNKNOWN));
       second.fields.forEach(
           (name, it) -> fields.put(name, either(first.fields.getOrDefault(name, Mark.UNKNOWN), it)));
@@ -98,11 +98,11 @@ sealed interface Origin {
   }
 
   /** Names each part that is unknown after its place in a result, whose name says who made it. */
-  static Origin settled(Origin origin, String name) {
+  static ValueOrigin settled(ValueOrigin origin, String name) {
     return switch (origin) {
       case Named _ -> origin;
       case Made made -> {
-        Map<String, Origin> fields = new TreeMap<>();
+        Map<String, ValueOrigin> fields = new TreeMap<>();
         made.fields.forEach((field, it) -> fields.put(field, settled(it, name + "." + field)));
         yield new Made(made.type, fields);
       }
@@ -111,7 +111,7 @@ sealed interface Origin {
   }
 
   /** Whether two versions' settled origins agree, but for fields that only one has. */
-  static boolean agree(Origin was, Origin is) {
+  static boolean agree(ValueOrigin was, ValueOrigin is) {
     return was instanceof Made old && is instanceof Made now
         ? old.fields.entrySet().stream()
             .allMatch(it -> agree(it.getValue(), now.fields.getOrDefault(it.getKey(), it.getValue())))
