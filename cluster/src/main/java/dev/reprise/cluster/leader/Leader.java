@@ -665,7 +665,7 @@ public final class Leader {
                 new Problem(writer.delay(), true),
                 new Problem(publisher.delay(), true),
                 new Problem(cursors.problem(), !cursors.stuck()),
-                new Problem(now.ended() ? null : restarts.failure(), false),
+                new Problem(now.ended() ? null : failureAndQuestion(now), false),
                 new Problem(attempt == null ? null : attempt.delay(), true),
                 new Problem(housekeeper.problem(), false),
                 new Problem(publisher.keptFiles.question(), true))
@@ -722,6 +722,14 @@ public final class Leader {
         (now.ended() || now.stopped()) && !closing ? null : age.status(now, publisher, behind),
         now.version().submission(),
         problem.delay);
+  }
+
+  /** A file that was mended after a failure may ask, and is not read until that is answered. */
+  private @Nullable String failureAndQuestion(History now) {
+    String failure = restarts.failure();
+    boolean asks = now.snapshots().stream().anyMatch(it -> !it.questions().isEmpty());
+    String question = failure != null && asks && attempt != null ? attempt.delay() : null;
+    return question == null ? failure : question + ". Before that, " + failure;
   }
 
   private record Problem(@Nullable String text, boolean delay) {}

@@ -57,6 +57,12 @@ final class Arrivals {
   /** The other file's name follows. */
   static final String COPY = "may be a renamed or repeated copy of ";
 
+  private static final String GONE_ON =
+      "has changed since it was said to be a repeat. A repeat passes over only its first %d bytes";
+
+  /** In the ledger, a checksum and a length follow. */
+  private static final String PAUSED = "paused copy of ";
+
   private static final String DISPLACING =
       "has taken the name of a file that was read, which it may be an edit of, or which may have"
           + " had more lines where it went. A repeat passes over as many lines as were read";
@@ -450,13 +456,47 @@ final class Arrivals {
               : source.isText() ? scan.endOfLines(Long.MAX_VALUE, found.shared()) : found.shared();
     }
     if (original != null
+        && mayGoOn(scan, original, listing)
+        && answers.repeats().contains(questionOfStart(scan, shared, use, COPY).id())) {
+      ledger.dismiss(scan.name, noteOfPause(scan));
+    }
+    Ledger.Use now = ledger.use(scan.name);
+    if (now.dismissed() != null && noteOfPause(scan).equals(now.dismissed())) {
+      file.owesNothing = true;
+      return null; // It is not opened, so that it is judged again if it grows.
+    }
+    if (original != null
         && scan.hasRecords()
         && !(stands && shared <= Objects.requireNonNull(asked).shared())) {
       return askOfStart(questionOfStart(scan, shared, use, COPY + original), scan, file);
     }
+    long paused = pausedAt(use);
+    if (paused > 0 && paused <= scan.length() && !stands) {
+      // What it has gained can't be compared, or differs, so the answer does not cover that.
+      String id = arrival(scan.name, use) + HexFormat.of().toHexDigits(~Long.hashCode(paused));
+      var question = new Question(scan.name, scan.length(), paused, id, GONE_ON.formatted(paused));
+      return askOfStart(question, scan, file);
+    }
     return asked != null && stands && (original != null || !hasPartedFrom(asked, listing))
         ? askOfStart(original == null ? widened(asked, scan, use) : asked, scan, file)
         : NEW;
+  }
+
+  /** Whether a copy has only the start of its original. */
+  private boolean mayGoOn(FileScan scan, String original, FolderListing listing) {
+    return !source.remote
+        && Objects.requireNonNull(listing.inputs.get(original)).length() > scan.length();
+  }
+
+  /** The length at which a file that may be an unfinished copy was said to be a repeat, or 0. */
+  private static long pausedAt(Ledger.Use use) {
+    return use.dismissed() != null && use.dismissed().startsWith(PAUSED)
+        ? Long.parseLong(use.dismissed().substring(use.dismissed().lastIndexOf(' ') + 1))
+        : 0;
+  }
+
+  private static String noteOfPause(FileScan scan) throws IOException {
+    return PAUSED + HexFormat.of().toHexDigits(scan.crc32c()) + " " + scan.length();
   }
 
   /**

@@ -71,6 +71,26 @@ class CopiedFileTest {
     assertThat(run.readAll().commit().committed).containsExactly("1", "2", "3", "4");
   }
 
+  /** The copy goes on to its end, or with lines of its own, or after its original has gone. */
+  @ParameterizedTest
+  @CsvSource({"2 3, false, 123", "9, false, 1239", "2 3, true, 12323"})
+  void aPausedCopyThatWasCalledARepeatAsksAgainIfItGoesOn(String rest, boolean moved, String all)
+      throws IOException {
+    Path original = Files.writeString(in.resolve("a"), "1\n2\n3\n");
+    run.start(2).readAll().commit();
+    Path copy = Files.writeString(in.resolve("b"), "1\n");
+    run.readAll().commit().answer("b", false).readAll().commit();
+    if (moved) {
+      FileClock.deleteOnceOlder(original);
+    }
+    assertThat(run.readAll().commit().start(1).readAll().commit().questions()).isEmpty();
+
+    Files.writeString(copy, rest.replace(' ', '\n') + "\n", APPEND);
+    assertThat(run.readAll().commit().start(2).readAll().commit().committed).hasSize(3);
+    assertThat(run.problem()).contains(moved || rest.equals("9") ? "first 2 bytes" : "copy of a");
+    assertThat(String.join("", run.answer("b", false).readAll().commit().committed)).isEqualTo(all);
+  }
+
   @Test
   void aFileThatOnlyStartsLikeAnotherIsReadOnceItDiffers() throws IOException {
     Files.writeString(in.resolve("a"), "1\n2\n");
