@@ -193,7 +193,7 @@ final class Origins {
     return switch (logic) {
       case Logic.Source<?> it -> {
         boolean byPlace = it.format() instanceof Format.Csv csv && !csv.header();
-        Past read = then(before, operator.name(), it.format(), byPlace ? it.inputType() : null);
+        Past read = then(before, operator.name(), placeless(it.format()), byPlace ? it.inputType() : null);
         yield new Point(
             then(read, it.eventTime() == null ? null : it.eventTime().timeMillis()),
             Set.of(new Named(read.code)));
@@ -224,6 +224,13 @@ final class Origins {
       }
       case BroadcastTable<?, ?, ?> _ -> new Point(before, Set.of());
     };
+  }
+
+  /** A registry may move. */
+  private static Object placeless(Format<?> format) {
+    return format instanceof Format.RegistryAvro || format instanceof Format.RegistryProtobuf
+        ? format.getClass()
+        : format;
   }
 
   private Point ofWindows(Past past, Object result, Arrivals given) {
