@@ -1,7 +1,7 @@
 package dev.reprise.flink;
 
-import java.util.Arrays;
 import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.Set;

@@ -1,17 +1,17 @@
 package dev.reprise.flink;
 
-import org.apache.flink.api.common.state.StateDescriptor;
-import java.util.function.Predicate;
 import java.util.AbstractMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.flink.api.common.state.BroadcastState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.ReadOnlyBroadcastState;
+import org.apache.flink.api.common.state.StateDescriptor;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,25 +1,25 @@
 package dev.reprise.flink;
 
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.LinkedList;
-import java.util.regex.Pattern;
-import java.io.OutputStream;
-import java.io.ObjectOutputStream;
 import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +62,7 @@ final class StaleViews {
   static void refuseIn(Object value) {
     List<Part> holders = holdersIn(value);
     for (Part view : holders) {
-      if ((view.layout().isView || view.layout().showsArray)
-          && showsAny(view, holders)) {
+      if ((view.layout().isView || view.layout().showsArray) && showsAny(view, holders)) {
         throw refusal(view.value.getClass(), view.field);
       }
     }

@@ -1,11 +1,11 @@
 package dev.reprise.runtime;
 
-import java.util.function.BooleanSupplier;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.store.manifest.Position;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,9 @@ final class FirstBacklog {
   /** What {@code status} says once the source has only waited for some time. */
   @Nullable String holdUp(long nanos) {
     return loading && waitingSince != null && nanos - waitingSince > PATIENCE_NANOS
-        ? "it fills a table, whose readers wait until it has caught up, and its source has only said WAITING. If the source never says CAUGHT_UP, add awaited=false to the input's URL with `reprise upgrade --in`"
+        ? "it fills a table, whose readers wait until it has caught up, and its source has only"
+              + " said WAITING. If the source never says CAUGHT_UP, add awaited=false to the"
+              + " input's URL with `reprise upgrade --in`"
         : null;
   }
 

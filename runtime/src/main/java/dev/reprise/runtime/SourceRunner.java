@@ -613,7 +613,8 @@ final class SourceRunner extends TaskRunner {
     if (read.ended()) {
       coordination.partitionEnded(task.watermark() == Long.MAX_VALUE);
     }
-    if (firstBacklog.isLoading() && firstBacklog.read(
+    if (firstBacklog.isLoading()
+        && firstBacklog.read(
             partition,
             read.status(),
             () -> intake.backlog() != null && !intake.holdsOver(partition, 0, 0),

@@ -255,8 +255,8 @@ final class LogArchives {
 
   /**
    * Passes over the files that were there before the input. If that ran before it kept these
-   * accounts, those are the files that were written before its last line was, and not named. A later
-   * attempt goes by the time that the first one noted.
+   * accounts, those are the files that were written before its last line was, and not named. A
+   * later attempt goes by the time that the first one noted.
    */
   private boolean begin(FolderListing listing) throws IOException {
     if (!listing.deep) {

@@ -116,7 +116,9 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points)
   @Override
   public <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
     builder.mutableValues.encodes(type);
-    var keying = new FusedStep.Keying<T, K, T>(keyType, key, new CarriedType.One<>(type), Traceable.of(it -> it));
+    var keying =
+        new FusedStep.Keying<T, K, T>(
+            keyType, key, new CarriedType.One<>(type), Traceable.of(it -> it));
     return KeyedBranch.of(builder, points, keying);
   }
 

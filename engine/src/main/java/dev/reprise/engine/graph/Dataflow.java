@@ -164,7 +164,8 @@ public final class Dataflow {
     return stages.stream()
         .filter(it -> it.state().isHosted())
         .filter(it -> plan.operators().stream().anyMatch(own -> own.name().equals(it.name())))
-        .filter(it -> it.logic() instanceof Logic.Processed<?, ?, ?, ?> own && own.hasTimerFunction())
+        .filter(
+            it -> it.logic() instanceof Logic.Processed<?, ?, ?, ?> own && own.hasTimerFunction())
         .anyMatch(it -> sources(plan, it.name()).anyMatch(input::equals));
   }
 

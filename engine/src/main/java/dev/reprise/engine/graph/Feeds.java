@@ -37,10 +37,16 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
   <B> Feeds<K, Either<T, B>> connect(Feeds<K, B> other) {
     var type = new CarriedType.Two<>(type(), other.type());
     Feeds<K, Either<T, B>> left =
-        each(it -> it.asCase(type, true, Traceable.of(Either.Left::new), e -> ((Either.Left<T, B>) e).value()));
+        each(it ->
+            it.asCase(
+                type, true, Traceable.of(Either.Left::new), e -> ((Either.Left<T, B>) e).value()));
     Feeds<K, Either<T, B>> right =
-        other.each(
-            it -> it.asCase(type, false, Traceable.of(Either.Right::new), e -> ((Either.Right<T, B>) e).value()));
+        other.each(it ->
+            it.asCase(
+                type,
+                false,
+                Traceable.of(Either.Right::new),
+                e -> ((Either.Right<T, B>) e).value()));
     return new Feeds<>(
             builder, Stream.concat(left.all.stream(), right.all.stream()).toList(), tables)
         .reading(other.tables);

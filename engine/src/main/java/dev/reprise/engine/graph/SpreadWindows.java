@@ -1,6 +1,5 @@
 package dev.reprise.engine.graph;
 
-import java.util.function.Function;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
@@ -14,6 +13,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;

@@ -24,8 +24,7 @@ public final class StateDescription implements StateSettings {
   private static final String HOSTED = "dev.reprise.flink.";
 
   /** The packages whose functions have settings that only they know. */
-  private static final List<String> LIBRARIES =
-      List.of(HOSTED, "dev.reprise.sql.runtime.");
+  private static final List<String> LIBRARIES = List.of(HOSTED, "dev.reprise.sql.runtime.");
 
   private final Logic logic;
   private final Map<String, Map<String, String>> parts = new TreeMap<>();

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * does. {@link FutureTimes} lets that in, since simulated times leap so too.
  *
  * <p>The leap is wrong at once if the input's times have kept pace with the clock. Otherwise it is
- * in doubt until times go on in like steps, and is wrong if it would first make a sound record late. A
- * live input's record that was refused stays so, also once the clock has reached its time.
+ * in doubt until times go on in like steps, and is wrong if it would first make a sound record
+ * late. A live input's record that was refused stays so, also once the clock has reached its time.
  */
 final class ClockLeaps {
   /** More than a clock is out by, and less than any two zones differ. */

@@ -1,7 +1,5 @@
 package dev.reprise.runtime.planning;
 
-import dev.reprise.runtime.planning.origins.OriginChanges;
-import java.nio.file.Path;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.data.bytes.ByteReader;
@@ -12,9 +10,11 @@ import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.runtime.planning.origins.OriginChanges;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the upgrades whose schemas fit and yet might misread the state. It compares what both
  * versions say that their state means, and where their code gets its keys, totals and orders from.
- * It also tries those on real records, with a join's sides. Unlike {@link UpgradeCheck}, the user may overrule it,
- * so one refusal has every reason.
+ * It also tries those on real records, with a join's sides. Unlike {@link UpgradeCheck}, the user
+ * may overrule it, so one refusal has every reason.
  */
 public final class StateMeaningCheck {
   /**
@@ -173,8 +173,8 @@ public final class StateMeaningCheck {
   }
 
   /**
-   * By operator, how many of its records both versions were given, where the code did not settle the
-   * question. It follows a refusal's call.
+   * By operator, how many of its records both versions were given, where the code did not settle
+   * the question. It follows a refusal's call.
    */
   public Map<String, Long> recordsTried() {
     return recordsTried;
@@ -338,7 +338,8 @@ public final class StateMeaningCheck {
       }
     }
     for (String consumer : fed) {
-      if (untried != null || (unsure.contains(consumer) && !trial.reached.contains(withItsHotKeys(consumer)))) {
+      if (untried != null
+          || (unsure.contains(consumer) && !trial.reached.contains(withItsHotKeys(consumer)))) {
         note(doubts, consumer, Objects.requireNonNullElse(untried, unreached(name, "it")));
       }
     }

@@ -1,9 +1,5 @@
 package dev.reprise.runtime.planning.origins;
 
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
@@ -15,8 +11,12 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodHandleDesc;
@@ -91,7 +91,10 @@ final class Bytecode {
 
   /** A function object, which passes what it has captured and then its arguments to a target. */
   record Lambda(
-      Class<?> host, String method, DirectMethodHandleDesc target, List<@Nullable Object> captured) {}
+      Class<?> host,
+      String method,
+      DirectMethodHandleDesc target,
+      List<@Nullable Object> captured) {}
 
   private final ClassLoader jar;
   private final Map<Class<?>, List<Method>> methods = new HashMap<>();
@@ -196,8 +199,8 @@ final class Bytecode {
   }
 
   /**
-   * Null unless the object is a lambda that tells its target, as all in the jar do, or if all
-   * of its class's lambdas that it may be do the same.
+   * Null unless the object is a lambda that tells its target, as all in the jar do, or if all of
+   * its class's lambdas that it may be do the same.
    */
   @Nullable Lambda lambdaOf(Object function) {
     Class<?> type = function.getClass();

@@ -1,6 +1,5 @@
 package dev.reprise.runtime.planning.origins;
 
-import java.util.function.UnaryOperator;
 import static dev.reprise.runtime.planning.origins.ValueOrigin.Mark.UNKNOWN;
 
 import dev.reprise.api.Lookup;
@@ -26,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,8 @@ final class Calls {
         MethodTypeDesc.of(
             Bytecode.describe(only.getReturnType()),
             Stream.of(only.getParameterTypes()).map(Bytecode::describe).toList());
-    ValueOrigin result = call(kind, only.getName(), type, withFirst(new Held(function), arguments), true);
+    ValueOrigin result =
+        call(kind, only.getName(), type, withFirst(new Held(function), arguments), true);
     if (result != null && !arguments.contains(Mark.OUT)) {
       emit(result);
     }
@@ -92,7 +93,8 @@ final class Calls {
   }
 
   private void emit(ValueOrigin record) {
-    emitted.merge(record instanceof Made it ? it.type().getName() : "", record, ValueOrigin::either);
+    emitted.merge(
+        record instanceof Made it ? it.type().getName() : "", record, ValueOrigin::either);
   }
 
   /** An emitter that goes where it can't be followed may be given anything. */
@@ -125,7 +127,8 @@ final class Calls {
   }
 
   /** A call of a method handle in code of {@code user}. */
-  @Nullable ValueOrigin call(Class<?> user, DirectMethodHandleDesc target, List<ValueOrigin> arguments) {
+  @Nullable ValueOrigin call(
+      Class<?> user, DirectMethodHandleDesc target, List<ValueOrigin> arguments) {
     Class<?> owner = Bytecode.load(user, target.owner());
     boolean makes = target.kind() == DirectMethodHandleDesc.Kind.CONSTRUCTOR;
     return call(
@@ -149,7 +152,9 @@ final class Calls {
       return UNKNOWN;
     } else if (receiver instanceof Held held && isCopier(held.value)) {
       return arguments.getLast();
-    } else if (receiver instanceof Held held && held.value instanceof Lookup && name.equals("get")) {
+    } else if (receiver instanceof Held held
+        && held.value instanceof Lookup
+        && name.equals("get")) {
       return ValueOrigin.computed(
           new CodeDigest(version).value(held.value).finish(),
           arguments.subList(1, arguments.size()));
@@ -204,7 +209,8 @@ final class Calls {
   }
 
   private @Nullable ValueOrigin enter(Method method, List<ValueOrigin> arguments) {
-    if (depth == DEEPEST || (!arguments.isEmpty() && arguments.stream().allMatch(UNKNOWN::equals))) {
+    if (depth == DEEPEST
+        || (!arguments.isEmpty() && arguments.stream().allMatch(UNKNOWN::equals))) {
       return unfollowed(arguments);
     }
     depth++;
@@ -226,7 +232,8 @@ final class Calls {
             .allMatch(it -> ValueOrigin.isConstant(it) || it.displayName().equals("CharSequence"));
   }
 
-  private ValueOrigin ofJdk(Class<?> owner, String name, MethodTypeDesc type, List<ValueOrigin> arguments) {
+  private ValueOrigin ofJdk(
+      Class<?> owner, String name, MethodTypeDesc type, List<ValueOrigin> arguments) {
     boolean boxes =
         name.equals("valueOf")
             && type.parameterCount() == 1
@@ -281,7 +288,9 @@ final class Calls {
             : UNKNOWN;
   }
 
-  /** What decides a decoded field's value beside its name: annotations, constructors and setters. */
+  /**
+   * What decides a decoded field's value beside its name: annotations, constructors and setters.
+   */
   private String decodingOf(Field field) {
     Class<?> owner = field.getDeclaringClass();
     String name = field.getName();

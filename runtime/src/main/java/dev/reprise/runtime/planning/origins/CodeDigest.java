@@ -1,9 +1,8 @@
 package dev.reprise.runtime.planning.origins;
 
-import java.lang.reflect.Proxy;
-import dev.reprise.api.Lookup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.Lookup;
 import dev.reprise.api.Pipeline;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.engine.graph.FusedStep;
@@ -30,6 +29,7 @@ import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -49,8 +49,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A digest of some functions: the values that they hold, and all the jar's code that they can reach.
- * It leaves out lines and the names of lambdas. What it can't look into makes it equal no other.
+ * A digest of some functions: the values that they hold, and all the jar's code that they can
+ * reach. It leaves out lines and the names of lambdas. What it can't look into makes it equal no
+ * other.
  */
 final class CodeDigest {
   /**
@@ -300,7 +301,8 @@ final class CodeDigest {
         case BranchInstruction it -> write(method.placeOf(it.target()));
         case LookupSwitchInstruction it -> addCases(method, it.cases(), it.defaultTarget());
         case TableSwitchInstruction it -> addCases(method, it.cases(), it.defaultTarget());
-        case NewObjectInstruction it -> meet(Bytecode.load(method.owner, it.className().asSymbol()));
+        case NewObjectInstruction it ->
+            meet(Bytecode.load(method.owner, it.className().asSymbol()));
         case FieldInstruction it -> addField(method, it);
         case InvokeInstruction it ->
             addCall(
@@ -347,7 +349,8 @@ final class CodeDigest {
               handle.owner(),
               handle.methodName(),
               MethodTypeDesc.ofDescriptor(handle.lookupDescriptor()),
-              handle.kind().name().endsWith("VIRTUAL") && !handle.methodName().startsWith("lambda$"));
+              handle.kind().name().endsWith("VIRTUAL")
+                  && !handle.methodName().startsWith("lambda$"));
     }
   }
 

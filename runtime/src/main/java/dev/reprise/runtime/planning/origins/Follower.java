@@ -117,14 +117,16 @@ final class Follower {
       case OperatorInstruction it -> operate(it, frame);
       case ConvertInstruction it ->
           frame.push(
-              it.toType(), ValueOrigin.computed(it.opcode().name(), List.of(frame.pop(it.fromType()))));
+              it.toType(),
+              ValueOrigin.computed(it.opcode().name(), List.of(frame.pop(it.fromType()))));
       case FieldInstruction it -> access(it, frame);
       case InvokeInstruction it -> {
         return invoke(it, frame);
       }
       case InvokeDynamicInstruction it -> link(it, frame);
       case NewObjectInstruction it ->
-          frame.push(REFERENCE, Calls.blank(Bytecode.load(method.owner, it.className().asSymbol())));
+          frame.push(
+              REFERENCE, Calls.blank(Bytecode.load(method.owner, it.className().asSymbol())));
       case TypeCheckInstruction it -> {
         return check(it, frame);
       }
@@ -138,7 +140,8 @@ final class Follower {
         return choose(it.cases(), it.defaultTarget(), frame);
       }
       case ReturnInstruction it -> {
-        ValueOrigin value = method.name.equals("<init>") ? frame.local(0) : frame.pop(it.typeKind());
+        ValueOrigin value =
+            method.name.equals("<init>") ? frame.local(0) : frame.pop(it.typeKind());
         result = result == null ? value : calls.either(result, value);
         return false;
       }

@@ -89,7 +89,8 @@ public final class OriginChanges {
   private static String resourcesOf(Path jar) throws IOException {
     MessageDigest digest = CodeDigest.sha256();
     try (var files = new ZipFile(jar.toFile())) {
-      for (ZipEntry each : files.stream().sorted(Comparator.comparing(ZipEntry::getName)).toList()) {
+      for (ZipEntry each :
+          files.stream().sorted(Comparator.comparing(ZipEntry::getName)).toList()) {
         if (!each.getName().matches(".*(/|\\.class)|META-INF/(MANIFEST\\.MF|maven/.*)")) {
           digest.update(each.getName().getBytes(UTF_8));
           try (InputStream in = files.getInputStream(each)) {
@@ -110,7 +111,8 @@ public final class OriginChanges {
   }
 
   private static boolean areAllAmong(Set<ValueOrigin> some, Set<ValueOrigin> others) {
-    return some.stream().allMatch(one -> others.stream().anyMatch(it -> ValueOrigin.agree(one, it)));
+    return some.stream()
+        .allMatch(one -> others.stream().anyMatch(it -> ValueOrigin.agree(one, it)));
   }
 
   /** Whether all the functions before the operator are as they were, its filters too. */
@@ -142,7 +144,8 @@ public final class OriginChanges {
     if (was.get(operator) instanceof Summary before && is.get(operator) instanceof Summary now) {
       before.folds.forEach((name, old) -> {
         List<ValueOrigin> parts = now.folds.getOrDefault(name, old);
-        if (!IntStream.range(0, old.size()).allMatch(i -> ValueOrigin.agree(old.get(i), parts.get(i)))) {
+        if (!IntStream.range(0, old.size())
+            .allMatch(i -> ValueOrigin.agree(old.get(i), parts.get(i)))) {
           names.add(name);
         }
       });

@@ -97,7 +97,9 @@ final class Origins {
         : "";
   }
 
-  /** By name, what each of the operator's totals and orders makes of one record and of two totals. */
+  /**
+   * By name, what each of the operator's totals and orders makes of one record and of two totals.
+   */
   Map<String, List<ValueOrigin>> foldsOf(String operator) {
     Stage stage = dataflow.stage(operator);
     Map<String, Aggregate<?, ?>> folds = new TreeMap<>(stage.state().totals());
@@ -111,7 +113,10 @@ final class Origins {
     }
     // A window that spreads wraps the aggregates of its adder, and has no others.
     Plan.Operator adder =
-        plan.feeding(operator).stream().filter(it -> plan.spreadBy(it) != null).findAny().orElse(null);
+        plan.feeding(operator).stream()
+            .filter(it -> plan.spreadBy(it) != null)
+            .findAny()
+            .orElse(null);
     if (adder != null) {
       return foldsOf(adder.name());
     }
@@ -141,10 +146,12 @@ final class Origins {
     CodeDigest digest = digestOf(functions);
     String own = digest.finish();
     digest.written.addAll(past.written);
-    return new Past(CodeDigest.of(past.code + own), CodeDigest.of(past.routes + own), digest.written);
+    return new Past(
+        CodeDigest.of(past.code + own), CodeDigest.of(past.routes + own), digest.written);
   }
 
-  private Set<ValueOrigin> apply(Past past, Object function, Class<?> kind, List<ValueOrigin> arguments) {
+  private Set<ValueOrigin> apply(
+      Past past, Object function, Class<?> kind, List<ValueOrigin> arguments) {
     Set<ValueOrigin> results = new LinkedHashSet<>();
     new Calls(version, past.written)
         .resultsOf(function, kind, arguments)
@@ -193,7 +200,8 @@ final class Origins {
     return switch (logic) {
       case Logic.Source<?> it -> {
         boolean byPlace = it.format() instanceof Format.Csv csv && !csv.header();
-        Past read = then(before, operator.name(), placeless(it.format()), byPlace ? it.inputType() : null);
+        Past read =
+            then(before, operator.name(), placeless(it.format()), byPlace ? it.inputType() : null);
         yield new Point(
             then(read, it.eventTime() == null ? null : it.eventTime().timeMillis()),
             Set.of(new Named(read.code)));
@@ -218,7 +226,8 @@ final class Origins {
         Set<ValueOrigin> all = new LinkedHashSet<>();
         Set<ValueOrigin> lefts = sideOf(given, Either.Left.class);
         for (ValueOrigin right : sideOf(given, Either.Right.class)) {
-          all.addAll(applyToEach(past, it.result(), JoinedFlow.Result.class, lefts, right, UNKNOWN));
+          all.addAll(
+              applyToEach(past, it.result(), JoinedFlow.Result.class, lefts, right, UNKNOWN));
         }
         yield new Point(past, all);
       }
@@ -299,7 +308,8 @@ final class Origins {
     }
     Point keys = mapped(at, keying.key());
     for (ValueOrigin key : keys.records) {
-      ValueOrigin whole = new Calls(version, keys.past.written).spelledOut(key, keying.keyType(), KEY_LEVELS);
+      ValueOrigin whole =
+          new Calls(version, keys.past.written).spelledOut(key, keying.keyType(), KEY_LEVELS);
       to.keys.add(ValueOrigin.settled(whole, keys.past.code + " key"));
     }
     Point values = mapped(at, keying.value());

@@ -103,7 +103,8 @@ final class Slots {
     return changed;
   }
 
-  private static boolean merge(List<ValueOrigin> slots, int slot, ValueOrigin other, Consumer<ValueOrigin> lost) {
+  private static boolean merge(
+      List<ValueOrigin> slots, int slot, ValueOrigin other, Consumer<ValueOrigin> lost) {
     ValueOrigin was = slots.get(slot);
     ValueOrigin is = ValueOrigin.either(was, other);
     if (is == Mark.UNKNOWN) {

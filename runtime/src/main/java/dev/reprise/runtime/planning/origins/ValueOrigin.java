@@ -90,8 +90,8 @@ sealed interface ValueOrigin {
         && first.type.equals(second.type)) {
       Map<String, ValueOrigin> fields = new TreeMap<>();
       first.fields.keySet().forEach(name -> fields.put(name, Mark.UNKNOWN));
-      second.fields.forEach(
-          (name, it) -> fields.put(name, either(first.fields.getOrDefault(name, Mark.UNKNOWN), it)));
+      second.fields.forEach((name, it) ->
+          fields.put(name, either(first.fields.getOrDefault(name, Mark.UNKNOWN), it)));
       return new Made(first.type, fields);
     }
     return Mark.UNKNOWN;
@@ -114,7 +114,8 @@ sealed interface ValueOrigin {
   static boolean agree(ValueOrigin was, ValueOrigin is) {
     return was instanceof Made old && is instanceof Made now
         ? old.fields.entrySet().stream()
-            .allMatch(it -> agree(it.getValue(), now.fields.getOrDefault(it.getKey(), it.getValue())))
+            .allMatch(
+                it -> agree(it.getValue(), now.fields.getOrDefault(it.getKey(), it.getValue())))
         : was.equals(is);
   }
 }

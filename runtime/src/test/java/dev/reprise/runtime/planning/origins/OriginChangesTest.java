@@ -1,10 +1,10 @@
 package dev.reprise.runtime.planning.origins;
 
-import dev.reprise.fixtures.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.fixtures.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +69,8 @@ class OriginChangesTest {
 
   private static final List<String> OPERATORS =
       List.of(
-          "bucket pair tag card enrich place track leg window ofWindow join ofJoin note".split(" "));
+          "bucket pair tag card enrich place track leg window ofWindow join ofJoin note"
+              .split(" "));
 
   @TempDir static Path dir;
   private static Path first;
@@ -135,7 +136,8 @@ class OriginChangesTest {
 
   @Test
   void anAggregateThatDiffersOnlyForRareRecordsIsNamed() throws IOException {
-    assertThat(edited("sum(Sum::cents)", "sum(it -> it.cents() % 999_999)").changedFoldsOf("window"))
+    assertThat(
+            edited("sum(Sum::cents)", "sum(it -> it.cents() % 999_999)").changedFoldsOf("window"))
         .containsExactly("aggregate 1");
     assertThat(edited("sum(Sum::cents)", "max(Sum::cents)").changedFoldsOf("window"))
         .containsExactly("aggregate 1");
