@@ -57,9 +57,6 @@ final class Arrivals {
   /** The other file's name follows. */
   static final String COPY = "may be a renamed or repeated copy of ";
 
-  private static final String GONE_ON =
-      "has changed since it was said to be a repeat. A repeat passes over only its first %d bytes";
-
   /** In the ledger, a checksum and a length follow. */
   private static final String PAUSED = "paused copy of ";
 
@@ -474,7 +471,7 @@ final class Arrivals {
     if (paused > 0 && paused <= scan.length() && !stands) {
       // What it has gained can't be compared, or differs, so the answer does not cover that.
       String id = arrival(scan.name, use) + HexFormat.of().toHexDigits(~Long.hashCode(paused));
-      var question = new Question(scan.name, scan.length(), paused, id, GONE_ON.formatted(paused));
+      var question = new Question(scan.name, scan.length(), paused, id, "has changed since it was said to be a repeat. A repeat passes over only its first %d bytes".formatted(paused));
       return askOfStart(question, scan, file);
     }
     return asked != null && stands && (original != null || !hasPartedFrom(asked, listing))

@@ -112,7 +112,7 @@ sealed interface ValueOrigin {
 
   /** Whether two versions' settled origins agree, but for fields that only one has. */
   static boolean agree(ValueOrigin was, ValueOrigin is) {
-    return was instanceof Made old && is instanceof Made now
+    return (was instanceof Made old && is instanceof Made now)
         ? old.fields.entrySet().stream()
             .allMatch(
                 it -> agree(it.getValue(), now.fields.getOrDefault(it.getKey(), it.getValue())))
