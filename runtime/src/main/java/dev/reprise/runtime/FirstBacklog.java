@@ -61,8 +61,8 @@ final class FirstBacklog {
   @Nullable String holdUp(long nanos) {
     return loading && waitingSince != null && nanos - waitingSince > PATIENCE_NANOS
         ? "it fills a table, whose readers wait until it has caught up, and its source has only"
-              + " said WAITING. If the source never says CAUGHT_UP, add awaited=false to the"
-              + " input's URL with `reprise upgrade --in`"
+            + " said WAITING. If the source never says CAUGHT_UP, add awaited=false to the"
+            + " input's URL with `reprise upgrade --in`"
         : null;
   }
 

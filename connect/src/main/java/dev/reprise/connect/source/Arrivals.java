@@ -471,7 +471,14 @@ final class Arrivals {
     if (paused > 0 && paused <= scan.length() && !stands) {
       // What it has gained can't be compared, or differs, so the answer does not cover that.
       String id = arrival(scan.name, use) + HexFormat.of().toHexDigits(~Long.hashCode(paused));
-      var question = new Question(scan.name, scan.length(), paused, id, "has changed since it was said to be a repeat. A repeat passes over only its first %d bytes".formatted(paused));
+      var question =
+          new Question(
+              scan.name,
+              scan.length(),
+              paused,
+              id,
+              "has changed since it was said to be a repeat. A repeat passes over only its first %d bytes"
+                  .formatted(paused));
       return askOfStart(question, scan, file);
     }
     return asked != null && stands && (original != null || !hasPartedFrom(asked, listing))
