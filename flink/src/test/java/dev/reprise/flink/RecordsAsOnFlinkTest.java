@@ -337,7 +337,10 @@ public class RecordsAsOnFlinkTest {
     }
 
     @Override
-    public void processBroadcastElement(String line, KeyedBroadcastProcessFunction<String, String, String, String>.Context context, Collector<String> out) {}
+    public void processBroadcastElement(
+        String line,
+        KeyedBroadcastProcessFunction<String, String, String, String>.Context context,
+        Collector<String> out) {}
   }
 
   @Test
@@ -354,7 +357,10 @@ public class RecordsAsOnFlinkTest {
 
   static class Reminding extends KeyedProcessFunction<String, String, String> {
     @Override
-    public void processElement(String line, KeyedProcessFunction<String, String, String>.Context context, Collector<String> out) {
+    public void processElement(
+        String line,
+        KeyedProcessFunction<String, String, String>.Context context,
+        Collector<String> out) {
       context.timerService().registerEventTimeTimer(context.timestamp() + 1000);
       out.collect(line);
     }

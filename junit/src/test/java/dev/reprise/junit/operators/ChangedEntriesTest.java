@@ -1,7 +1,6 @@
 package dev.reprise.junit.operators;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.KeyState;
