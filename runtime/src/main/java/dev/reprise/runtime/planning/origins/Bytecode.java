@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The methods of one version of a pipeline, as they were compiled, and those of Reprise. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class Bytecode {
   /** One method. It has no instructions if it is abstract or native. */
   static final class Method {

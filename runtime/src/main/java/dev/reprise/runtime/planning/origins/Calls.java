@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the origins of what one of a pipeline's functions returns or emits. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class Calls {
   private static final int DEEPEST = 12;
   private static final int MOST_STEPS = 200_000;

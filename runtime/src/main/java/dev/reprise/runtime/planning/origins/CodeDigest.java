@@ -53,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  * reach. It leaves out lines and the names of lambdas. What it can't look into makes it equal no
  * other.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class CodeDigest {
   /**
    * One version of a pipeline.
@@ -68,7 +69,7 @@ final class CodeDigest {
   private final Version version;
   private final Bytecode code;
   private final MessageDigest digest = sha256();
-  private final Map<Object, Integer> numbers = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final List<Method> reached = new ArrayList<>();
   private final List<Object> held = new ArrayList<>();
 
@@ -120,7 +121,8 @@ final class CodeDigest {
       case null -> write(null);
       case Class<?> it -> meet(it);
       case Enum<?> it -> {
-        meet(it.getClass());
+        meet(it.getDeclaringClass());
+        meet(value.getClass()); // A constant may have a body.
         write(it.name());
       }
       case TableHandle<?, ?> it -> write(it.name());

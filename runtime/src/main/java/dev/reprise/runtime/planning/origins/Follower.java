@@ -45,6 +45,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the origins of one call's arguments along every way through its method. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class Follower {
   private final Calls calls;
   private final Method method;

@@ -24,6 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the code of two versions shows of their keys and totals, for records of every value. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class OriginChanges {
   private static final Logger LOG = LoggerFactory.getLogger(OriginChanges.class);
 

@@ -212,8 +212,11 @@ final class Origins {
             new LinkedHashSet<>(
                 applyToEach(
                     past, it.onRecord(), KeyedFlow.OnRecord.class, given.values, UNKNOWN, OUT));
-        for (Object timer : Stream.of(it.onTimer(), it.onEnd()).filter(f -> f != null).toList()) {
-          all.addAll(applyToEach(past, timer, KeyedFlow.OnTimer.class, given.keys, UNKNOWN, OUT));
+        all.addAll(
+            applyToEach(past, it.onTimer(), KeyedFlow.OnTimer.class, given.keys, UNKNOWN, OUT));
+        Object onEnd = it.onEnd();
+        if (onEnd != null) {
+          all.addAll(applyToEach(past, onEnd, KeyedFlow.OnTimer.class, given.keys, UNKNOWN, OUT));
         }
         yield new Point(past, all);
       }
