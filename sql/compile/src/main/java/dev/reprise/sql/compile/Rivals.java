@@ -50,6 +50,11 @@ record Rivals(List<InsertPlan> inserts) {
     return fromItsStream(insert).size() > 1;
   }
 
+  /** Whether some INSERTs divide a table's rows between them. */
+  boolean divide(Table changes) {
+    return inserts.stream().anyMatch(it -> reads(it.query(), changes) && sharesItsRows(it));
+  }
+
   /**
    * The code of an INSERT's upserts, with none of the weight {@code Weighted.IN_DOUBT}. Such a
    * key's row must go if it is an earlier one of this INSERT's, and stay if it is another writer's.

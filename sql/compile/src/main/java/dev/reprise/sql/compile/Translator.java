@@ -488,39 +488,57 @@ final class Translator implements Translation {
     RowFlow changes = reader(scan).scanWithOrigins(scan, unseen && hasOldRows(scan));
     List<JavaValue> values = changes.row().values("r");
     int columns = scan.fields().size();
-    String name = operator("latest", "each key's row");
-    correctRetractions.add(name);
     boolean dated = givesDates() && !upserts;
     // Only these rows can hold a deletion that has nothing but its key.
     RowClass row =
         upserts || unseen
             ? source.record(changes.row().fields().subList(0, columns), true)
             : plain.row();
-    RowFlow fed =
-        new Reordering(this)
-            .inTurn(
-                changes.withRoles(plain.roles(), null),
-                step.key(),
-                step.key(),
-                DatedCode.type(row, dated),
-                true);
-    return flow(
-            row,
-            !unseen ? null : upserts ? row : plain.row(),
-            "new FolderChanges<>(%s, r -> new FolderChanges.Origin(Arrays.asList(new Object[] {%s}), %s)).rows(%s, %s, %s, %s, %s, r -> %s)"
-                .formatted(
-                    changes.row().token(),
-                    JavaSource.list(step.folders().stream().map(values::get).toList()),
-                    JavaSource.list(values.subList(columns, values.size())),
-                    RowKey.keyBy(fed, step.key()),
-                    name,
-                    upserts,
-                    unseen,
-                    DatedCode.outgoing(row, dated),
-                    row.create(values.subList(0, columns), "1")))
-        .withRoles(fed.roles(), null)
-        .asDated(dated)
-        .asUpserts(upserts);
+    // A script that moves to plan version 3 has the state of one operator for both forms.
+    boolean both =
+        unseen
+            && !givesDates()
+            && step.need() == PlanStep.Normalize.Need.UNORDERED
+            && rivals.divide(scan.table());
+    String identity = identity(step, null, true) + " in both forms";
+    RowFlow rows = both ? translated.get(identity) : null;
+    if (rows == null) {
+      String name = operator("latest", "each key's row");
+      correctRetractions.add(name);
+      RowFlow fed =
+          new Reordering(this)
+              .inTurn(
+                  changes.withRoles(plain.roles(), null),
+                  step.key(),
+                  step.key(),
+                  DatedCode.type(row, dated),
+                  true);
+      String code =
+          "new FolderChanges<>(%s, r -> new FolderChanges.Origin(Arrays.asList(new Object[] {%s}), %s)).%s(%s, %s, %s, r -> %s)"
+              .formatted(
+                  changes.row().token(),
+                  JavaSource.list(step.folders().stream().map(values::get).toList()),
+                  JavaSource.list(values.subList(columns, values.size())),
+                  both ? "inBothForms" : "rows",
+                  RowKey.keyBy(fed, step.key()),
+                  name,
+                  both ? row.token() : upserts + ", " + unseen + ", " + DatedCode.outgoing(row, dated),
+                  row.create(values.subList(0, columns), "1"));
+      rows = flow(row, code).withRoles(fed.roles(), null).asDated(dated);
+      if (both) {
+        String plainName = List.copyOf(underWay.element().operators.keySet()).getLast();
+        feeds.put(rows.variable(), new PipelineOutline.Feed(plainName, List.of(plainName)));
+        translated.put(identity, rows);
+      }
+    }
+    if (both) {
+      String form = upserts ? "asUpserts" : "asRetractions";
+      rows = derived(rows, row, "FolderChanges.%s(%s, %s)".formatted(form, rows, row.token()));
+    }
+    if (unseen) {
+      withUnseenRows.put(rows.variable(), upserts ? row : plain.row());
+    }
+    return rows.asUpserts(upserts);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.engine.graph.Dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -224,6 +225,40 @@ class EarlierRowsTest {
     String inserts = "CREATE TABLE p LIKE o; " + TWO_FILTERS.replaceFirst("INTO o", "INTO p");
     assertThatThrownBy(() -> SqlScript.of(LIFETIME + tables(UPSERTS, lake) + inserts).get())
         .hasMessageContaining("give p the option 'sink.shared'");
+  }
+
+  /** The folder's one operator then feeds a filter of upserts, a copy, and filters of retractions. */
+  @ParameterizedTest
+  @EnumSource(names = {"FOLDER", "TERSE_FOLDER"})
+  void aFolderThatFiltersDivideIsKeptOnceForAllItsOutputs(Input input) throws IOException {
+    SqlScript script =
+        script(
+            input,
+            false,
+            "CREATE TABLE p WITH ('topic' = 'p', 'sink.shared' = 'false') LIKE o;"
+                + " CREATE TABLE q WITH ('topic' = 'q') LIKE o; INSERT INTO q SELECT * FROM t;"
+                + " INSERT INTO p SELECT * FROM t WHERE n = 1; INSERT INTO o SELECT * FROM t WHERE"
+                + " n = 1; INSERT INTO o SELECT * FROM t WHERE n = 7");
+    assertThat(Dataflow.of(script.get(), Map.of()).plan(1, Map.of()).operators())
+        .filteredOn(it -> it.name().startsWith("t-latest"))
+        .hasSize(1);
+    var random = new Random(1);
+    Map<Integer, Integer> table = new TreeMap<>();
+    for (int i = 0; i < 60; i++) {
+      var _ = change(random, input, table, i);
+    }
+    Map<Integer, Integer> before = new TreeMap<>(table);
+    try (var test = TestPipeline.of(script).parallelism(3)) {
+      for (int i = 60; i < 160; i++) {
+        test.send("t", change(random, input, table, i));
+      }
+      assertThat(apply(test.finish().messages("q"), new TreeMap<>(before))).isEqualTo(table);
+      before.values().removeIf(it -> it != 1);
+      table.values().removeIf(it -> it != 1);
+      for (String output : input.terse ? List.of("p") : List.of("p", "o")) {
+        assertThat(apply(test.messages(output), new TreeMap<>(before))).as(output).isEqualTo(table);
+      }
+    }
   }
 
   @Test

@@ -17,6 +17,9 @@ public interface Weighted<R> {
   /** The weight of a row that fails a filter, if nothing says whether its old row passed. */
   int IN_DOUBT = -4;
 
+  /** The weight of a retraction that a new row follows, where upserts are to be made of both. */
+  int REPLACED = -5;
+
   /**
    * 1 for an insertion, and -1 for a retraction. The other weights occur only between a keyed
    * change stream and a keyed output, which may have rows that the script has not written.

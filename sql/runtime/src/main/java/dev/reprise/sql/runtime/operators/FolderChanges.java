@@ -103,6 +103,39 @@ public final class FolderChanges<C extends Weighted<C>> {
       boolean givesUnseen,
       Outgoing<R, D> results,
       Function<C, R> rowOf) {
+    return rows(changes, name, upserts, givesUnseen, false, results, rowOf);
+  }
+
+  /** As {@link #rows}, for both {@link #asUpserts} and {@link #asRetractions} to take from. */
+  public <K, R extends Weighted<R>> Flow<R> inBothForms(
+      KeyedFlow<K, C> changes, String name, Class<R> type, Function<C, R> rowOf) {
+    return rows(changes, name, false, true, true, Outgoing.plain(type), rowOf);
+  }
+
+  public static <R extends Weighted<R>> Flow<R> asUpserts(Flow<R> both, Class<R> type) {
+    return both.filter(it -> it.weight() != Weighted.REPLACED)
+        .map(type, it -> it.weight() == Weighted.UNSEEN_DELETED ? it.withWeight(-1) : it);
+  }
+
+  public static <R extends Weighted<R>> Flow<R> asRetractions(Flow<R> both, Class<R> type) {
+    return both.map(
+        type,
+        it ->
+            switch (it.weight()) {
+              case Weighted.REPLACED -> it.withWeight(-1);
+              case Weighted.REPLACES_UNKNOWN -> it.withWeight(1);
+              default -> it;
+            });
+  }
+
+  private <K, R extends Weighted<R>, D> Flow<D> rows(
+      KeyedFlow<K, C> changes,
+      String name,
+      boolean upserts,
+      boolean givesUnseen,
+      boolean both,
+      Outgoing<R, D> results,
+      Function<C, R> rowOf) {
     return changes
         .keeping(hidden, starts, lacksStart)
         .process(
@@ -137,10 +170,11 @@ public final class FolderChanges<C extends Weighted<C>> {
                 return;
               }
               if (old != null && (now == null || !upserts)) {
-                out.emit(results.record().of(old.withWeight(-1), null));
+                int weight = both && now != null ? Weighted.REPLACED : -1;
+out.emit(results.record().of(old.withWeight(weight), null));
               }
               if (now != null) {
-                R shown = unseen && upserts ? now.withWeight(given.weight()) : now;
+                R shown = unseen && (upserts || both) ? now.withWeight(given.weight()) : now;
                 out.emit(results.record().of(shown, null));
               }
             },
