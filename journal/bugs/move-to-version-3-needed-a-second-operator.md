@@ -6,7 +6,7 @@
 
 **Cause.** At version 3 the two filters take retractions, and the third still takes upserts. Each form had an operator of its own, and the new one lacked the folder's rows.
 
-**Fix.** For a folder that filters divide, one operator gives both forms, and steps with no state pick each out. If the rows need dates, as for a join with a lifetime, there are still two.
+**Fix.** For a folder that filters divide, one operator gives both forms, and steps with no state pick each out.
 
 **Test.** `EarlierRowsTest.aFolderThatFiltersDivideIsKeptOnceForAllItsOutputs`.
 

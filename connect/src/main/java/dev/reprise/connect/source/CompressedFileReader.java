@@ -141,6 +141,12 @@ final class CompressedFileReader implements Source.Reader {
     if (to - from < READ_BYTES / 2 && !last) {
       expandMore();
     }
+    if (offset == 0 && (framing == null || framing.isLines())) {
+      String instead = InputCompression.notText(waiting());
+      if (instead != null) {
+        throw new IOException("once expanded, it is " + instead);
+      }
+    }
     while (from < to) {
       long before = taken;
       int used = framing == null ? cutLines(limit, into) : cut(framing, limit, into);

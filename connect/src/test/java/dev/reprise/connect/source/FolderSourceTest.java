@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import java.util.zip.GZIPOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -126,6 +127,12 @@ class FolderSourceTest {
       tar.closeArchiveEntry();
     }
     Files.write(dir.resolve("a.tar"), archive.toByteArray());
+    assertThatThrownBy(() -> readAll(null, 1)).hasMessageContaining("is a tar archive");
+
+    Files.delete(dir.resolve("a.tar"));
+    try (var out = new GZIPOutputStream(Files.newOutputStream(dir.resolve("a.tar.gz")))) {
+      archive.writeTo(out);
+    }
     assertThatThrownBy(() -> readAll(null, 1)).hasMessageContaining("is a tar archive");
   }
 

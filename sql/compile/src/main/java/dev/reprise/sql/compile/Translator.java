@@ -488,7 +488,6 @@ final class Translator implements Translation {
     RowFlow changes = reader(scan).scanWithOrigins(scan, unseen && hasOldRows(scan));
     List<JavaValue> values = changes.row().values("r");
     int columns = scan.fields().size();
-    boolean dated = givesDates() && !upserts;
     // Only these rows can hold a deletion that has nothing but its key.
     RowClass row =
         upserts || unseen
@@ -497,9 +496,9 @@ final class Translator implements Translation {
     // A script that moves to plan version 3 has the state of one operator for both forms.
     boolean both =
         unseen
-            && !givesDates()
             && step.need() == PlanStep.Normalize.Need.UNORDERED
             && rivals.divide(scan.table());
+    boolean dated = givesDates() && (both || !upserts);
     String identity = identity(step, null, true) + " in both forms";
     RowFlow rows = both ? translated.get(identity) : null;
     if (rows == null) {
@@ -522,7 +521,7 @@ final class Translator implements Translation {
                   both ? "inBothForms" : "rows",
                   RowKey.keyBy(fed, step.key()),
                   name,
-                  both ? row.token() : upserts + ", " + unseen + ", " + DatedCode.outgoing(row, dated),
+                  (both ? "" : upserts + ", " + unseen + ", ") + DatedCode.outgoing(row, dated),
                   row.create(values.subList(0, columns), "1"));
       rows = flow(row, code).withRoles(fed.roles(), null).asDated(dated);
       if (both) {
@@ -531,9 +530,11 @@ final class Translator implements Translation {
         translated.put(identity, rows);
       }
     }
-    if (both) {
-      String form = upserts ? "asUpserts" : "asRetractions";
-      rows = derived(rows, row, "FolderChanges.%s(%s, %s)".formatted(form, rows, row.token()));
+    if (both && upserts) {
+      rows = undated(rows);
+      rows = derived(rows, row, "FolderChanges.asUpserts(%s, %s)".formatted(rows, row.token()));
+    } else if (both) {
+      rows = derived(rows, row, DatedCode.weighted(rows, "FolderChanges.amongRetractions(r.weight())"));
     }
     if (unseen) {
       withUnseenRows.put(rows.variable(), upserts ? row : plain.row());

@@ -63,6 +63,18 @@ public final class DatedCode {
         : row.create(values, weight);
   }
 
+  /** The code of a flow whose records each get the weight that this code gives for {@code r}. */
+  public static String weighted(RowFlow flow, String weight) {
+    RowClass row = flow.row();
+    return "%s.map(%s, r -> %s)"
+        .formatted(
+            flow,
+            token(row, flow.dated()),
+            flow.dated()
+                ? row.createDated(row.values("r"), weight, dates(flow))
+                : row.create(row.values("r"), weight));
+  }
+
   /** The code of a dated flow's changes, which keep their dates. */
   public static String withoutRenewals(RowFlow flow) {
     return "%s.filter(r -> %s == null || !%2$s.renews())".formatted(flow, dates(flow));

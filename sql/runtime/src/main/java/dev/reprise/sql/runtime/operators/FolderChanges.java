@@ -106,10 +106,10 @@ public final class FolderChanges<C extends Weighted<C>> {
     return rows(changes, name, upserts, givesUnseen, false, results, rowOf);
   }
 
-  /** As {@link #rows}, for both {@link #asUpserts} and {@link #asRetractions} to take from. */
-  public <K, R extends Weighted<R>> Flow<R> inBothForms(
-      KeyedFlow<K, C> changes, String name, Class<R> type, Function<C, R> rowOf) {
-    return rows(changes, name, false, true, true, Outgoing.plain(type), rowOf);
+  /** As {@link #rows}, for both {@link #asUpserts} and {@link #amongRetractions} to take from. */
+  public <K, R extends Weighted<R>, D> Flow<D> inBothForms(
+      KeyedFlow<K, C> changes, String name, Outgoing<R, D> results, Function<C, R> rowOf) {
+    return rows(changes, name, false, true, true, results, rowOf);
   }
 
   public static <R extends Weighted<R>> Flow<R> asUpserts(Flow<R> both, Class<R> type) {
@@ -117,15 +117,13 @@ public final class FolderChanges<C extends Weighted<C>> {
         .map(type, it -> it.weight() == Weighted.UNSEEN_DELETED ? it.withWeight(-1) : it);
   }
 
-  public static <R extends Weighted<R>> Flow<R> asRetractions(Flow<R> both, Class<R> type) {
-    return both.map(
-        type,
-        it ->
-            switch (it.weight()) {
-              case Weighted.REPLACED -> it.withWeight(-1);
-              case Weighted.REPLACES_UNKNOWN -> it.withWeight(1);
-              default -> it;
-            });
+  /** The weight that such a row has among retractions. */
+  public static int amongRetractions(int weight) {
+    return switch (weight) {
+      case Weighted.REPLACED -> -1;
+      case Weighted.REPLACES_UNKNOWN -> 1;
+      default -> weight;
+    };
   }
 
   private <K, R extends Weighted<R>, D> Flow<D> rows(
