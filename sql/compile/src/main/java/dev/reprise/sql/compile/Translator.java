@@ -495,9 +495,7 @@ final class Translator implements Translation {
             : plain.row();
     // A script that moves to plan version 3 has the state of one operator for both forms.
     boolean both =
-        unseen
-            && step.need() == PlanStep.Normalize.Need.UNORDERED
-            && rivals.divide(scan.table());
+        unseen && step.need() == PlanStep.Normalize.Need.UNORDERED && rivals.divide(scan.table());
     boolean dated = givesDates() && (both || !upserts);
     String identity = identity(step, null, true) + " in both forms";
     RowFlow rows = both ? translated.get(identity) : null;
@@ -534,7 +532,9 @@ final class Translator implements Translation {
       rows = undated(rows);
       rows = derived(rows, row, "FolderChanges.asUpserts(%s, %s)".formatted(rows, row.token()));
     } else if (both) {
-      rows = derived(rows, row, DatedCode.weighted(rows, "FolderChanges.amongRetractions(r.weight())"));
+      rows =
+          derived(
+              rows, row, DatedCode.weighted(rows, "FolderChanges.amongRetractions(r.weight())"));
     }
     if (unseen) {
       withUnseenRows.put(rows.variable(), upserts ? row : plain.row());

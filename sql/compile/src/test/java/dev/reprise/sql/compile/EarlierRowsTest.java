@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.engine.graph.Dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.reprise.api.Message;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.junit.TestPipeline;
 import java.io.IOException;
 import java.time.Duration;
@@ -227,7 +227,9 @@ class EarlierRowsTest {
         .hasMessageContaining("give p the option 'sink.shared'");
   }
 
-  /** The folder's one operator then feeds a filter of upserts, a copy, and filters of retractions. */
+  /**
+   * The folder's one operator then feeds a filter of upserts, a copy, and filters of retractions.
+   */
   @ParameterizedTest
   @EnumSource(names = {"FOLDER", "TERSE_FOLDER"})
   void aFolderThatFiltersDivideIsKeptOnceForAllItsOutputs(Input input) throws IOException {

@@ -169,7 +169,7 @@ public final class FolderChanges<C extends Weighted<C>> {
               }
               if (old != null && (now == null || !upserts)) {
                 int weight = both && now != null ? Weighted.REPLACED : -1;
-out.emit(results.record().of(old.withWeight(weight), null));
+                out.emit(results.record().of(old.withWeight(weight), null));
               }
               if (now != null) {
                 R shown = unseen && (upserts || both) ? now.withWeight(given.weight()) : now;
