@@ -35,6 +35,7 @@ with open(sys.argv[1], 'a', buffering=1) as out:
             'cpu': {state: int(n) / TICKS for state, n in zip(STATES, rows('/proc/stat')[0][1:])},
             'received': {r[0]: int(r[1]) for r in links},
             'sent': {r[0]: int(r[9]) for r in links},
+            'packets': {r[0] + ' ' + way: int(r[at]) for r in links for way, at in (('in', 2), ('out', 10))},
             'disk': {name: sum(int(r[at]) for r in disks) * unit for name, at, unit in (('read', 5, 512), ('written', 9, 512), ('busy', 12, 1e-3))},
             'pressure': {kind: int(r[-1].split('=')[1]) / 1e6 for kind in ('cpu', 'io', 'memory') for r in rows('/proc/pressure/' + kind)[:1]},
             **{kind: {name: round(s, 2) for name, s in names.items() if s >= .1} for kind, names in used.items()}}), file=out)

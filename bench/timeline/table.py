@@ -112,6 +112,8 @@ def print_use(title, group):
     for kind in ('sent', 'received'):
         for link in (link for link, rate in total(kind).items() if rate > 1e6 * len(group)):
             row('%s on %s, MB/s' % (kind, link), spread([m.rates(kind, start, end)[link] / 1e6 for m in group]), '%8.0f')
+    for link in (link for link, rate in total('packets').items() if rate > 10 * len(group)):
+        row('packets a second, ' + link, spread([m.rates('packets', start, end)[link] for m in group]), '%8.0f')
     for label, name, unit in (('written, MB/s', 'written', 1e6), ('read, MB/s', 'read', 1e6), ('disk busy, %', 'busy', .01)):
         row(label, spread([m.rates('disk', start, end)[name] / unit for m in group]), '%8.0f')
 
