@@ -185,6 +185,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
   }
 
   @Override
+  public void hurried() {
+    greeted().hurry();
+  }
+
+  @Override
   public void query(String name, byte[] request) {
     transport.listener().queried(new Query(transport, visitor(), allowed(name), request));
   }

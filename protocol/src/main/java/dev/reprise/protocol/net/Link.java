@@ -34,9 +34,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A quiet link sends at once. A busy one is flushed by its event loop's own timer, or when a
  * packet is full, so that tasks seldom pay for waking the loop, and small batches and grants share
- * system calls.
+ * system calls. One that is {@linkplain Peer#hurry hurried} sends at once for a moment.
  */
 final class Link {
+  /** How long a link stays hurried. One whose ticks are under a quarter of this never needs to be. */
+  private static final long HURRY_NANOS = 64_000_000;
+
   private final Transport transport;
   private final Member remote;
   private final boolean onlyMessages;
@@ -52,6 +55,7 @@ final class Link {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean flushQueued = new AtomicBoolean();
   private volatile boolean timerRunning;
+  private volatile long hurriedAt = System.nanoTime() - HURRY_NANOS;
   private volatile @Nullable Channel writtenTo;
 
   // The rest is guarded by this.
@@ -165,6 +169,15 @@ final class Link {
     }
     lost.forEach(stream -> stream.lose(reason));
     settled.complete(null);
+  }
+
+  void hurry() {
+    hurriedAt = System.nanoTime();
+    flushSoon();
+  }
+
+  private boolean waitsForTimer() {
+    return timerRunning && System.nanoTime() - hurriedAt >= HURRY_NANOS;
   }
 
   void flushSoon() {
@@ -319,6 +332,18 @@ final class Link {
     }
   }
 
+  private record Hurry() implements Frame {
+    @Override
+    public int bytes() {
+      return 0;
+    }
+
+    @Override
+    public void writeTo(Peer packet) {
+      packet.hurry();
+    }
+  }
+
   /** One attempt's traffic on this link. Once closed or lost, it drops what it is given. */
   final class Stream implements Peer {
     private final String attempt;
@@ -370,6 +395,14 @@ final class Link {
       flushSoon();
     }
 
+    @Override
+    public void hurry() {
+      if (tickNanos.getAsLong() >= HURRY_NANOS / 4) {
+        add(new Hurry());
+        Link.this.hurry();
+      }
+    }
+
     private void add(Frame frame) {
       if (closed) {
         return;
@@ -380,7 +413,7 @@ final class Link {
       Channel socket = writtenTo;
       if (socket == null) {
         call();
-      } else if ((!timerRunning || queued >= PacketWriter.FULL_BYTES) && socket.isWritable()) {
+      } else if ((!waitsForTimer() || queued >= PacketWriter.FULL_BYTES) && socket.isWritable()) {
         flushSoon();
       }
     }

@@ -21,6 +21,7 @@ package dev.reprise.protocol.net;
  * HANDOVER | 12 | task | payload length |                in JSON; from feature level 7
  * SOURCE   | 13 | payload length |                       a note in JSON; from feature level 8
  * PROOF    | 64 | payload length |                       of the cluster's secret, once that has changed
+ * HURRY    | 65 |                                        answer without delay; from feature level 8
  * </pre>
  *
  * <p>Standings are a count, and for each operator its name, state, watermark and the time after
@@ -46,6 +47,7 @@ final class PacketFormat {
   static final int HANDOVER = 12;
   static final int SOURCE = 13;
   static final int PROOF = 64;
+  static final int HURRY = 65;
 
   static final int MAX_HEADERS_BYTES = 1 << 20;
   static final int MAX_PAYLOAD_BYTES = 128 << 20;

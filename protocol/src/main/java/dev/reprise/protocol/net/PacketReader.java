@@ -40,6 +40,8 @@ final class PacketReader extends ByteToMessageDecoder {
 
     default void proof(byte[] proof) {}
 
+    default void hurried() {}
+
     void query(String name, byte[] request);
 
     /** Returns the attempt's tasks here. */
@@ -167,6 +169,7 @@ final class PacketReader extends ByteToMessageDecoder {
         unfinished =
             new Unfinished(readPayloadLength(), it -> tasks.note(parse(it, SourceNote.class)));
       }
+      case PacketFormat.HURRY -> frames.hurried();
       default -> throw new Malformed("unknown frame type " + type);
     }
   }

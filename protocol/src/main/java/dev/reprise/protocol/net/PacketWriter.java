@@ -112,6 +112,11 @@ final class PacketWriter implements Peer {
   }
 
   @Override
+  public void hurry() {
+    headers.writeByte(PacketFormat.HURRY);
+  }
+
+  @Override
   public void grant(int shuffle, int consumer, int bytes, long consumerWatermark) {
     writeStart(PacketFormat.GRANT, shuffle, consumer, consumerWatermark);
     headers.writeVarint(bytes);

@@ -83,6 +83,26 @@ class TransportTest {
   }
 
   @Test
+  void aHurriedLinkSendsWhatWaitsForATickAtBothEnds() throws Exception {
+    a.join("p/1");
+    b.join("p/1");
+    long never = Long.MAX_VALUE / 4;
+    Peer toB = a.transport.link(b.member).open("p/1", a.losses::add, () -> never);
+    toB.grant(1, 0, 1, 0);
+    next(b.received);
+    Peer toA = b.transport.link(a.member).open("p/1", b.losses::add, () -> never);
+    toA.grant(1, 0, 1, 0);
+    next(a.received);
+    toB.grant(2, 0, 1, 0);
+    toA.grant(3, 0, 1, 0);
+
+    toB.hurry();
+
+    assertThat(next(b.received)).isEqualTo(new Granted(2, 0, 1, 0));
+    assertThat(next(a.received)).isEqualTo(new Granted(3, 0, 1, 0));
+  }
+
+  @Test
   void framesForAnAttemptThatIsOverAreDropped() throws Exception {
     b.join("p/1").close();
     b.join("p/2");

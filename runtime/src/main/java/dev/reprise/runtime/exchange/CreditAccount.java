@@ -108,15 +108,21 @@ final class CreditAccount {
     }
   }
 
-  /** Sends a batch as soon as there is any credit, and then tells its outlet. */
-  void send(Outlet from, Batch batch) {
+  /**
+   * Sends a batch as soon as there is any credit, and then tells its outlet. Returns whether it has
+   * to wait though the consumer's queue is short.
+   */
+  boolean send(Outlet from, Batch batch) {
     var unsent = new Unsent(from, batch, Credit.cost(batch));
     Unsent first;
+    boolean starved;
     try (var _ = lock.hold()) {
       spendingOf(from.epoch()).waiting.add(unsent);
       first = admit();
+      starved = first == null && limit.isPrompt();
     }
     sendWaiting(first);
+    return starved;
   }
 
   void sendAtOnce(Outlet from, Batch batch) {

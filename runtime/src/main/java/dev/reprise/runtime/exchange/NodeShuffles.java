@@ -84,13 +84,15 @@ public final class NodeShuffles implements Peer {
     this.clock = clock;
     this.nodeOfTask = nodes(here, remote);
     IntFunction<Peer> nodeOf = nodeOfTask::get;
+    boolean hurries = Gate.HURRIED_LINKS.isOpenAt(level);
     int queues = Shuffle.mostInARow(plan);
     for (Shuffle shuffle : Shuffle.of(plan)) {
-      sending.add(new SendingEnd(shuffle, this, nodeOf, paced, queues, caution, clock));
+      sending.add(new SendingEnd(shuffle, this, nodeOf, paced, hurries, queues, caution, clock));
       receiving.add(new ReceivingEnd(shuffle, nodeOf, clock, delays));
     }
     int channels = sending.stream().mapToInt(it -> it.shuffle.channels()).min().orElse(1);
-    this.patienceNanos = QueueLimit.horizonNanos(channels) / WAITS_A_HORIZON;
+    long horizon = hurries ? QueueLimit.horizonNanos(channels) : RecentWork.USUAL_HORIZON_NANOS;
+    this.patienceNanos = horizon / WAITS_A_HORIZON;
     Map<String, List<SendingEnd>> lastEndsFrom = new HashMap<>();
     for (SendingEnd end : sending.reversed()) {
       List<SendingEnd> last = lastEndsFrom.getOrDefault(end.shuffle.target(), List.of(end));

@@ -80,7 +80,9 @@ public final class Outlet {
     noteSent(consumer, batch);
     lastConsumer = consumer;
     unsent = true;
-    end.accounts.get(consumer).send(this, batch);
+    if (end.accounts.get(consumer).send(this, batch) && end.hurries) {
+      nodeOf(consumer).hurry();
+    }
   }
 
   /** Sends without credit, as the last records before a barrier may. */

@@ -56,6 +56,12 @@ public interface Peer {
   /** Returns credit to all the node's producers, with the watermark of the consumer's input. */
   void grant(int shuffle, int consumer, int bytes, long consumerWatermark);
 
+  /**
+   * Says that a producer is stopped for credit which may only be waiting on the link. For a moment,
+   * neither end then waits for fuller packets. It changes nothing but when calls arrive.
+   */
+  default void hurry() {}
+
   /** Gives the node what a task that is moving there knows beyond its snapshot. */
   default void handOver(int task, Handover handover) {
     throw new UnsupportedOperationException("no task can move here");

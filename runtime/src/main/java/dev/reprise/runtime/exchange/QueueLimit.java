@@ -42,8 +42,8 @@ final class QueueLimit {
   /** One long silence may be a pause. */
   private long lastSilenceNanos;
 
-  /** Whether the last timed batch waited for longer than a horizon. */
-  private boolean late;
+  /** How long the last timed batch took to be granted. */
+  private long tripNanos;
 
   private boolean atItsLeast;
   private long roundTripNanos;
@@ -101,7 +101,7 @@ final class QueueLimit {
     long now = clock.getAsLong();
     silenceNanos = Math.max(silenceNanos, now - Math.max(sentAt, takenAt));
     if (awaited > 0 && cost >= awaited) {
-      late = now - sentAt > horizonNanos(channels);
+      tripNanos = now - sentAt;
       // A short queue is silent for a round trip or for one record, and no batch beats the link.
       roundTripNanos =
           atItsLeast
@@ -138,9 +138,15 @@ final class QueueLimit {
     return Math.clamp(work, (long) (share * LEAST_BYTES), most);
   }
 
+  /** Whether credit comes back so soon that the link, and no queue, may be what delays it. */
+  boolean isPrompt() {
+    long waited = awaited > 0 ? clock.getAsLong() - sentAt : 0;
+    return Math.max(tripNanos, waited) < horizonNanos(channels) / 2;
+  }
+
   /** Whether the queue may have {@link SpareCredit} too, as nothing says that it is long. */
   boolean mayBorrow(long epochs) {
-    return !late && caution.mostRecords(epochs) == Integer.MAX_VALUE;
+    return tripNanos <= horizonNanos(channels) && caution.mostRecords(epochs) == Integer.MAX_VALUE;
   }
 
   /** The most that memory allows, for a queue that could be so many {@link #bytes} long. */

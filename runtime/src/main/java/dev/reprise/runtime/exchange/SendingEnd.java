@@ -29,6 +29,9 @@ final class SendingEnd {
 
   final Shuffle shuffle;
 
+  /** Whether every node knows of {@link Peer#hurry}. */
+  final boolean hurries;
+
   /** By consumer. */
   final List<CreditAccount> accounts = new ArrayList<>();
 
@@ -51,10 +54,12 @@ final class SendingEnd {
       Peer here,
       IntFunction<Peer> nodeOf,
       Predicate<Peer> paced,
+      boolean hurries,
       int queuesInARow,
       Caution caution,
       DriverClock clock) {
     this.shuffle = shuffle;
+    this.hurries = hurries;
     this.here = here;
     this.destinations = new ByEpoch<>(destinations(nodeOf));
     var spare = new SpareCredit(shuffle.consumers().size());

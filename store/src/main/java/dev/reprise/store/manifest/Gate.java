@@ -11,6 +11,8 @@ public enum Gate {
    * that kept within a short queue could wait for ever.
    */
   PACED_CREDIT(6),
+  /** A node that waits for credit can hurry the link that it comes by. */
+  HURRIED_LINKS(8),
   /** The cursor of a range of files holds their lengths. */
   RANGE_LENGTHS(6),
   /** The cursor of a file of rows holds a checksum of its end. */
