@@ -315,7 +315,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   String objectName(long epoch, Layout.Kind kind) {
     String unique = token + "-" + objects.getAndIncrement();
     String name = Layout.data(pipeline(), assignment.attempt(), epoch, kind, unique);
-    return kind == Layout.Kind.STATE ? RunNames.unique(name) : name;
+    return kind == Layout.Kind.STATE ? uploads.name(() -> RunNames.unique(name)) : name;
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,6 +43,12 @@ public final class ShardedStore implements Deferring {
   /** The folders by which a store is known. Others beside them may be inputs or outputs. */
   private static final Set<String> STORES_OWN = Set.of("cluster", "pipelines", "private", "probes");
 
+  /** No quicker server is avoided, so that servers which keep up fill evenly. */
+  private static final long SLOW_WRITE_NANOS = 1_000_000_000;
+
+  private static final int MOST_CHOICES = 4;
+
+  private final List<WriteDelay> delays;
   private final String url;
   private final int count;
   private final IntFunction<Store> opener;
@@ -52,6 +59,11 @@ public final class ShardedStore implements Deferring {
 
   /** Each server is opened when it is first needed, but the first at once, to check the URL. */
   public ShardedStore(String url, int count, IntFunction<Store> opener) {
+    this(url, count, opener, System::nanoTime);
+  }
+
+  ShardedStore(String url, int count, IntFunction<Store> opener, LongSupplier nanos) {
+    this.delays = Stream.generate(() -> new WriteDelay(nanos)).limit(count).toList();
     this.url = url;
     this.count = count;
     this.opener = opener;
@@ -71,7 +83,28 @@ public final class ShardedStore implements Deferring {
 
   @Override
   public void put(StoredObject object, ByteBuffer... content) throws IOException {
-    writer(object.name()).put(object, content);
+    Store server = writer(object.name());
+    try (var _ = delays.get(place(object.name())).begin()) {
+      server.put(object, content);
+    }
+  }
+
+  /**
+   * The first of these names, unless its server is slow and one of the next few has a server that
+   * is twice as quick. With even shares, the slowest server would set the pace of all.
+   */
+  public String promptName(Supplier<String> names) {
+    String best = names.get();
+    long delay = delays.get(place(best)).nanos();
+    for (int choices = 1; choices < MOST_CHOICES && delay > SLOW_WRITE_NANOS; choices++) {
+      String other = names.get();
+      long its = delays.get(place(other)).nanos();
+      if (its < delay / 2) {
+        best = other;
+        delay = its;
+      }
+    }
+    return best;
   }
 
   @Override

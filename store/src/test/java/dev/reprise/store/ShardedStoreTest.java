@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.fail;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ShardedStoreTest {
@@ -34,6 +37,86 @@ class ShardedStoreTest {
     assertThat(store.read("pipelines/p/data/1234")).hasSize(1234 % 7);
     for (Store server : servers.subList(0, 4)) {
       assertThat(server.list("pipelines/", "")).hasSizeBetween(200, 300);
+    }
+  }
+
+  @Test
+  void freeNamesAvoidAServerWhileItIsFarSlowerThanTheRest() throws IOException {
+    var slowed = new SlowedServers();
+    assertThat(slowed.sharesAfterWrites(900, 10, 10, 10)).allMatch(it -> it > 200);
+    assertThat(slowed.sharesAfterWrites(2_000, 1_500, 1_500, 1_500)).allMatch(it -> it > 200);
+    assertThat(slowed.sharesAfterWrites(5_000, 10, 10, 10).getFirst()).isLessThan(20);
+
+    slowed.millis += 10_000;
+    assertThat(slowed.shares()).allMatch(it -> it > 200);
+  }
+
+  @Test
+  void soTheyDoWhileItsWriteIsStillUnderWay() throws IOException {
+    var slowed = new SlowedServers();
+    slowed.sharesAfterWrites(5_000, 10, 10, 10);
+
+    assertThat(slowed.sharesDuringFirstWrite.getFirst()).isLessThan(20);
+  }
+
+  /** Four servers whose writes move a clock on. */
+  private final class SlowedServers {
+    final List<Store> slow = servers.subList(0, 4).stream().map(this::slowed).toList();
+    long millis;
+    final ShardedStore sharded = new ShardedStore("four", 4, slow::get, () -> millis * 1_000_000);
+    List<Integer> sharesDuringFirstWrite = List.of();
+    private long nextWriteMillis;
+    private int names;
+
+    private Store slowed(Store server) {
+      return (Store)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {Store.class},
+              (_, method, arguments) -> {
+                if (method.getName().equals("put")) {
+                  millis += nextWriteMillis;
+                  if (sharesDuringFirstWrite.isEmpty()) {
+                    sharesDuringFirstWrite = shares();
+                  }
+                }
+                try {
+                  return method.invoke(server, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              });
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A proxy's equals is its server's.
+    private int placeOf(String name) {
+      return IntStream.range(0, 4).filter(i -> slow.get(i) == sharded.holder(name)).sum();
+    }
+
+    private String newName() {
+      return "data/" + names++;
+    }
+
+    List<Integer> sharesAfterWrites(long... millisOfEach) throws IOException {
+      for (int server = 0; server < 4; server++) {
+        String name = newName();
+        while (placeOf(name) != server) {
+          name = newName();
+        }
+        nextWriteMillis = millisOfEach[server];
+        var content = ByteBuffer.allocate(1);
+        sharded.put(Checked.describe(name, content), content);
+      }
+      return shares();
+    }
+
+    /** How many of a thousand free names each server gets. */
+    List<Integer> shares() {
+      int[] counts = new int[4];
+      for (int i = 0; i < 1000; i++) {
+        counts[placeOf(sharded.promptName(this::newName))]++;
+      }
+      return IntStream.of(counts).boxed().toList();
     }
   }
 

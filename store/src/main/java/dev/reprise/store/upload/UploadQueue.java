@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.reprise.host.Threads;
 import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
+import dev.reprise.store.ShardedStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
@@ -74,6 +75,11 @@ public final class UploadQueue implements AutoCloseable {
 
     private Session(UploadSchedule.@Nullable Epochs epochs) {
       this.epochs = epochs;
+    }
+
+    @Override
+    public String name(Supplier<String> choices) {
+      return store instanceof ShardedStore servers ? servers.promptName(choices) : choices.get();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.reprise.store.upload;
 import dev.reprise.store.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A node's queue of writes to the store. */
 public interface Uploads {
@@ -33,6 +34,11 @@ public interface Uploads {
   default CompletableFuture<StoredObject> put(
       Priority priority, StoredObject object, ByteBuffer... content) {
     return put(priority, object.name(), content);
+  }
+
+  /** Chooses, among names that would all do, one that can be written soon. */
+  default String name(Supplier<String> choices) {
+    return choices.get();
   }
 
   /** Says that so many bytes of logs have been made, though they may be put much later. */
