@@ -20,12 +20,18 @@ public final class Credit {
   }
 
   /**
-   * How many times the usual credit and buffers a node takes that has so many of an operator's
+   * How many times the usual buffers a node takes that has so many of an operator's
    * tasks. On many nodes a packet costs more, credit returns later, and each node has fewer
    * buffers.
    */
   public static int room(int parallelism, int tasksHere) {
     return Math.clamp(parallelism / Math.max(1, tasksHere) / 2, 1, 4);
+  }
+
+  /** How many times the usual credit it takes. Beyond 16 nodes, that grows with a link's tick. */
+  static int windows(int parallelism, int tasksHere) {
+    int nodes = parallelism / Math.max(1, tasksHere);
+    return Math.max(room(parallelism, tasksHere), Math.min(nodes / 4, 16));
   }
 
   static int cost(Batch batch) {

@@ -90,8 +90,8 @@ public final class NodeShuffles implements Peer {
       sending.add(new SendingEnd(shuffle, this, nodeOf, paced, hurries, queues, caution, clock));
       receiving.add(new ReceivingEnd(shuffle, nodeOf, clock, delays));
     }
-    int channels = sending.stream().mapToInt(it -> it.shuffle.channels()).min().orElse(1);
-    long horizon = hurries ? QueueLimit.horizonNanos(channels) : RecentWork.USUAL_HORIZON_NANOS;
+    long shortest = sending.stream().mapToLong(it -> it.horizonNanos).min().orElse(0);
+    long horizon = Math.max(hurries ? shortest : 0, RecentWork.USUAL_HORIZON_NANOS);
     this.patienceNanos = horizon / WAITS_A_HORIZON;
     Map<String, List<SendingEnd>> lastEndsFrom = new HashMap<>();
     for (SendingEnd end : sending.reversed()) {

@@ -20,6 +20,9 @@ final class QueueLimit {
   /** Credit comes back late from a task that takes turns with hundreds. */
   private static final long HORIZON_NANOS_A_CHANNEL = 15_000_000;
 
+  /** Links among many nodes tick slowly, and one of those nodes is always having a slow moment. */
+  private static final long HORIZON_NANOS_A_NODE = 31_250_000;
+
   private final RecentWork taken;
 
   /** What was taken in the last horizon alone. */
@@ -27,6 +30,7 @@ final class QueueLimit {
 
   private final Caution caution;
   private final int channels;
+  private final long horizon;
   private final LongSupplier clock;
   private double share;
   private int window = Integer.MAX_VALUE;
@@ -54,7 +58,7 @@ final class QueueLimit {
   private volatile long publishedJustTaken;
 
   /**
-   * For a consumer that has so many channels.
+   * For a consumer that has so many channels, and that {@link #horizonNanos}.
    *
    * <p>A quick task takes at once all that the queues behind it have room for. If that earned it as
    * much again, queues would double at each step. So it counts for less, the more {@code queues}
@@ -62,8 +66,8 @@ final class QueueLimit {
    * as {@code takenAtTheEnd} shows that the work gets done.
    */
   QueueLimit(
-      int channels, int queues, LongSupplier takenAtTheEnd, Caution caution, LongSupplier nanos) {
-    long horizon = horizonNanos(channels);
+      int channels, long horizon, int queues, LongSupplier takenAtTheEnd, Caution caution, LongSupplier nanos) {
+    this.horizon = horizon;
     this.taken = new RecentWork(horizon, queues);
     this.justTaken = new RecentWork(horizon, 1);
     this.takenAtTheEnd = takenAtTheEnd;
@@ -74,9 +78,14 @@ final class QueueLimit {
     this.takenAt = nanos.getAsLong();
   }
 
-  static long horizonNanos(int channels) {
-    return Math.clamp(
-        channels * HORIZON_NANOS_A_CHANNEL, RecentWork.USUAL_HORIZON_NANOS, LONGEST_HORIZON_NANOS);
+  /** For a consumer that has so many channels, whose operator is on so many nodes. */
+  static long horizonNanos(int channels, int nodes) {
+    return Math.max(
+        Math.min(channels * HORIZON_NANOS_A_CHANNEL, LONGEST_HORIZON_NANOS),
+        Math.clamp(
+            nodes * HORIZON_NANOS_A_NODE,
+            RecentWork.USUAL_HORIZON_NANOS,
+            2 * LONGEST_HORIZON_NANOS));
   }
 
   /** Says that the node has so many of the consumer's channels, and sets its bounds. */
@@ -141,12 +150,12 @@ final class QueueLimit {
   /** Whether credit comes back so soon that the link, and no queue, may be what delays it. */
   boolean isPrompt() {
     long waited = awaited > 0 ? clock.getAsLong() - sentAt : 0;
-    return Math.max(tripNanos, waited) < horizonNanos(channels) / 2;
+    return Math.max(tripNanos, waited) < horizon / 2;
   }
 
   /** Whether the queue may have {@link SpareCredit} too, as nothing says that it is long. */
   boolean mayBorrow(long epochs) {
-    return tripNanos <= horizonNanos(channels) && caution.mostRecords(epochs) == Integer.MAX_VALUE;
+    return tripNanos <= horizon && caution.mostRecords(epochs) == Integer.MAX_VALUE;
   }
 
   /** The most that memory allows, for a queue that could be so many {@link #bytes} long. */

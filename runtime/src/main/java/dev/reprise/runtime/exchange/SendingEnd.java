@@ -32,6 +32,8 @@ final class SendingEnd {
   /** Whether every node knows of {@link Peer#hurry}. */
   final boolean hurries;
 
+  final long horizonNanos;
+
   /** By consumer. */
   final List<CreditAccount> accounts = new ArrayList<>();
 
@@ -62,11 +64,13 @@ final class SendingEnd {
     this.hurries = hurries;
     this.here = here;
     this.destinations = new ByEpoch<>(destinations(nodeOf));
+    this.horizonNanos =
+        QueueLimit.horizonNanos(shuffle.channels(), destinations.newest().nodes.size());
     var spare = new SpareCredit(shuffle.consumers().size());
     for (Plan.Task consumer : shuffle.consumers()) {
       var limit =
           new QueueLimit(
-              shuffle.channels(), queuesInARow, this::takenAtTheEnd, caution, clock::nanos);
+              shuffle.channels(), horizonNanos, queuesInARow, this::takenAtTheEnd, caution, clock::nanos);
       boolean isPaced = paced.test(nodeOf.apply(consumer.id())) && !shuffle.carriesATable();
       accounts.add(new CreditAccount(consumer, limit, spare, isPaced));
     }
@@ -94,7 +98,7 @@ final class SendingEnd {
 
   private void setTerms(Destinations to) {
     int window =
-        Credit.room(shuffle.producers().size(), to.producers)
+        Credit.windows(shuffle.producers().size(), to.producers)
             * Credit.window(to.producers, shuffle.channels());
     for (int consumer = 0; consumer < accounts.size(); consumer++) {
       long most = to.producers * (to.ofConsumer.get(consumer).equals(here) ? 128L << 10 : 1L << 20);

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class QueueLimitTest {
+  private static final long HORIZON = QueueLimit.horizonNanos(1, 1);
+
   private long nanos;
 
   private long afterSlowRoundTrips(boolean timed) {
-    var limit = new QueueLimit(1, 1, () -> 0, Caution.NONE, () -> nanos);
+    var limit = new QueueLimit(1, HORIZON, 1, () -> 0, Caution.NONE, () -> nanos);
     for (int trip = 0; trip < 100; trip++) {
       int sent = (int) Math.min(limit.bytes(0), 1 << 20);
       if (timed) {
@@ -22,7 +24,7 @@ class QueueLimitTest {
 
   @Test
   void thePausesOfATrickleAreNotTakenForASlowLink() {
-    var limit = new QueueLimit(1, 1, () -> 0, Caution.NONE, () -> nanos);
+    var limit = new QueueLimit(1, HORIZON, 1, () -> 0, Caution.NONE, () -> nanos);
     for (int record = 0; record < 10_005; record++) {
       nanos += record < 5 ? 10_000_000_000L : 0;
       limit.sent(record < 5 ? 40 : 1000);
@@ -35,7 +37,7 @@ class QueueLimitTest {
 
   @Test
   void aQueueInALongChainFillsASlowLinkWithinSeconds() {
-    var limit = new QueueLimit(1, 8, () -> 1 << 20, Caution.NONE, () -> nanos);
+    var limit = new QueueLimit(1, HORIZON, 8, () -> 1 << 20, Caution.NONE, () -> nanos);
     for (int sent; (sent = (int) limit.bytes(0)) < 64 << 10; ) {
       assertThat(nanos).isLessThan(20_000_000_000L);
       limit.sent(sent);

@@ -195,6 +195,14 @@ class WideStartTest {
   }
 
   @Test
+  void aConsumerThatPausesForASecondStopsNobody() {
+    connect(LEVEL, Caution.NONE);
+    run(12_000, _ -> true);
+
+    assertThat(run(1_200, it -> it != 0)).isGreaterThan(1_100L * PRODUCERS * RECORDS_A_MILLISECOND);
+  }
+
+  @Test
   void amongNodesOfAnEarlierReleaseNoLinkIsHurriedAndTicksStayShort() {
     connect(LEVEL - 1, Caution.NONE);
     run(1_000, _ -> true);
