@@ -225,7 +225,9 @@ public final class Recording {
   private synchronized FillingObject nextObject() {
     FillingObject begun = unfilled;
     unfilled = null;
-    return begun != null ? begun : new FillingObject(recorder.chunks, uploads.name(() -> namePrefix + names++));
+    return begun != null
+        ? begun
+        : new FillingObject(recorder.chunks, uploads.name(() -> namePrefix + names++));
   }
 
   private void send(FillingObject filled, boolean last) {

@@ -37,7 +37,9 @@ import org.jspecify.annotations.Nullable;
  * system calls. One that is {@linkplain Peer#hurry hurried} sends at once for a moment.
  */
 final class Link {
-  /** How long a link stays hurried. One whose ticks are under a quarter of this never needs to be. */
+  /**
+   * How long a link stays hurried. One whose ticks are under a quarter of this never needs to be.
+   */
   private static final long HURRY_NANOS = 64_000_000;
 
   private final Transport transport;

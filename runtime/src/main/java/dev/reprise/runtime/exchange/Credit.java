@@ -20,9 +20,8 @@ public final class Credit {
   }
 
   /**
-   * How many times the usual buffers a node takes that has so many of an operator's
-   * tasks. On many nodes a packet costs more, credit returns later, and each node has fewer
-   * buffers.
+   * How many times the usual buffers a node takes that has so many of an operator's tasks. On many
+   * nodes a packet costs more, credit returns later, and each node has fewer buffers.
    */
   public static int room(int parallelism, int tasksHere) {
     return Math.clamp(parallelism / Math.max(1, tasksHere) / 2, 1, 4);

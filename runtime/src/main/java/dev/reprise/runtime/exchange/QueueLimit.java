@@ -66,7 +66,12 @@ final class QueueLimit {
    * as {@code takenAtTheEnd} shows that the work gets done.
    */
   QueueLimit(
-      int channels, long horizon, int queues, LongSupplier takenAtTheEnd, Caution caution, LongSupplier nanos) {
+      int channels,
+      long horizon,
+      int queues,
+      LongSupplier takenAtTheEnd,
+      Caution caution,
+      LongSupplier nanos) {
     this.horizon = horizon;
     this.taken = new RecentWork(horizon, queues);
     this.justTaken = new RecentWork(horizon, 1);

@@ -70,7 +70,12 @@ final class SendingEnd {
     for (Plan.Task consumer : shuffle.consumers()) {
       var limit =
           new QueueLimit(
-              shuffle.channels(), horizonNanos, queuesInARow, this::takenAtTheEnd, caution, clock::nanos);
+              shuffle.channels(),
+              horizonNanos,
+              queuesInARow,
+              this::takenAtTheEnd,
+              caution,
+              clock::nanos);
       boolean isPaced = paced.test(nodeOf.apply(consumer.id())) && !shuffle.carriesATable();
       accounts.add(new CreditAccount(consumer, limit, spare, isPaced));
     }
