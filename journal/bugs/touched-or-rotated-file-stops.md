@@ -19,3 +19,7 @@ A reader sees only what a folder holds when it looks. If two histories leave the
 ## Release 0.7.0
 
 A feed now [declares](../declared-feeds.md) whether its files are batches or logs, and a file in doubt asks.
+
+## Release 0.8.0
+
+The rotated log of the second row no longer stops its input either. It asks, before anything is read, and `repeats=rotated` answers for good. `RotatedLogTest.aFileThatMayBeAnEditOfTheLastAsks` replaces the case `rotated-log-stops.sh`, which wanted the log to be read with no such word and so still fails.

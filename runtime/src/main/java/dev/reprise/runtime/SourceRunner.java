@@ -319,9 +319,9 @@ final class SourceRunner extends TaskRunner {
         .toList();
   }
 
-  /** The exception of this input's last crash, or an empty text. */
+  /** The exception of the last crash that this input has yet to get past, or an empty text. */
   private String lastCrash() {
-    return stored(History::crashes).stream()
+    return stored(it -> it.crashes().stream().filter(crash -> !crash.isOver(it.lastEpoch())).toList()).stream()
         .filter(it -> it.operator().equals(self.operator().name()))
         .map(Crash::exception)
         .reduce("", (_, later) -> later);

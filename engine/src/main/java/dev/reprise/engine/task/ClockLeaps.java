@@ -39,9 +39,10 @@ final class ClockLeaps {
   private final Supplier<List<TaskSnapshot>> lastCommit;
   private final long watermarkDelay;
 
-  /** Gives the exception of the input's last crash. Null once it has, or if it need not. */
+  /** Gives the exception of the crash that the input has yet to get past. Null if it need not. */
   private @Nullable Supplier<String> lastCrash;
 
+  private boolean askedForCrash;
   private long refusedTime = Long.MIN_VALUE;
   private boolean live;
   private @Nullable Leap doubted;
@@ -101,7 +102,7 @@ final class ClockLeaps {
 
   /** Whether a record that allows this watermark must be judged. Few are. */
   boolean looksAt(long allowed, long reached) {
-    return wary || isAhead(allowed) || (lastCrash != null && allowed > reached + SLACK);
+    return wary || isAhead(allowed) || (lastCrash != null && !askedForCrash && allowed > reached + SLACK);
   }
 
   private boolean isAhead(long watermark) {
@@ -140,10 +141,11 @@ final class ClockLeaps {
         && allowed - leap.to() <= (leap.to() - leap.from()) / 2;
   }
 
+  /** It asks again before it refuses, since that record may have been set aside meanwhile. */
   private boolean wasRefused(long time) {
-    if (lastCrash != null) {
+    if (lastCrash != null && (!askedForCrash || time == refusedTime)) {
       refusedTime = FutureTimes.refusedIn(lastCrash.get());
-      lastCrash = null;
+      askedForCrash = true;
       wary |= refusedTime != Long.MIN_VALUE;
     }
     return time == refusedTime;

@@ -6,6 +6,7 @@ import dev.reprise.engine.task.ClockLeaps.Finding;
 import dev.reprise.store.manifest.SourceNotes;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,10 +57,8 @@ class ClockLeapsTest {
     assertThat(read(now - 29 * MINUTE)).isEqualTo(expected);
   }
 
-  @Test
-  void aRefusedRecordStaysSoOnceTheClockHasPassedIt() {
-    long wrong = now - 60 * MINUTE;
-    var live =
+  private static TaskSnapshot live() {
+    return
         new TaskSnapshot(
             "in",
             0,
@@ -82,7 +81,24 @@ class ClockLeapsTest {
             null,
             false,
             new SourceNotes(false, true, null));
-    leaps.restore(List.of(live), FutureTimes.refusal(wrong)::toString);
+  }
+
+  @Test
+  void aSoundRecordMayHaveTheTimeOfOneThatWasSetAside() {
+    long time = now - MINUTE;
+    var crash = new AtomicReference<>(FutureTimes.refusal(time).toString());
+    leaps.restore(List.of(live()), crash::get);
+    assertThat(read(time - 200 * MINUTE)).isEqualTo(Finding.NOTHING);
+    assertThat(read(time - 60 * MINUTE)).isEqualTo(Finding.NOTHING);
+
+    crash.set("");
+    assertThat(read(time)).isEqualTo(Finding.NOTHING);
+  }
+
+  @Test
+  void aRefusedRecordStaysSoOnceTheClockHasPassedIt() {
+    long wrong = now - 60 * MINUTE;
+    leaps.restore(List.of(live()), FutureTimes.refusal(wrong)::toString);
 
     assertThat(read(wrong - 200 * MINUTE)).isEqualTo(Finding.NOTHING);
     assertThat(read(wrong - 60 * MINUTE)).as("a gap").isEqualTo(Finding.NOTHING);
