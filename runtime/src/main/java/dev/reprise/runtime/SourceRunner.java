@@ -321,7 +321,9 @@ final class SourceRunner extends TaskRunner {
 
   /** The exception of the last crash that this input has yet to get past, or an empty text. */
   private String lastCrash() {
-    return stored(it -> it.crashes().stream().filter(crash -> !crash.isOver(it.lastEpoch())).toList()).stream()
+    return stored(
+            it -> it.crashes().stream().filter(crash -> !crash.isOver(it.lastEpoch())).toList())
+        .stream()
         .filter(it -> it.operator().equals(self.operator().name()))
         .map(Crash::exception)
         .reduce("", (_, later) -> later);

@@ -102,7 +102,9 @@ final class ClockLeaps {
 
   /** Whether a record that allows this watermark must be judged. Few are. */
   boolean looksAt(long allowed, long reached) {
-    return wary || isAhead(allowed) || (lastCrash != null && !askedForCrash && allowed > reached + SLACK);
+    return wary
+        || isAhead(allowed)
+        || (lastCrash != null && !askedForCrash && allowed > reached + SLACK);
   }
 
   private boolean isAhead(long watermark) {

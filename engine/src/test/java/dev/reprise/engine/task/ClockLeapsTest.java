@@ -58,29 +58,28 @@ class ClockLeapsTest {
   }
 
   private static TaskSnapshot live() {
-    return
-        new TaskSnapshot(
-            "in",
-            0,
-            0,
-            List.of(),
-            List.of(),
-            List.of(),
-            0,
-            0,
-            false,
-            null,
-            null,
-            null,
-            0,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            false,
-            new SourceNotes(false, true, null));
+    return new TaskSnapshot(
+        "in",
+        0,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        0,
+        0,
+        false,
+        null,
+        null,
+        null,
+        0,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        false,
+        new SourceNotes(false, true, null));
   }
 
   @Test
