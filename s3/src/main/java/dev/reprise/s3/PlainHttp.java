@@ -52,6 +52,7 @@ final class PlainHttp {
   private final String bucket;
   private final Region region;
   private final AwsCredentialsProvider credentials;
+  private final ServerGate gate;
   private final Duration patience;
 
   PlainHttp(
@@ -59,7 +60,9 @@ final class PlainHttp {
       String bucket,
       Region region,
       AwsCredentialsProvider credentials,
+      ServerGate gate,
       Duration patience) {
+    this.gate = gate;
     this.endpoint = endpoint;
     this.bucket = bucket;
     this.region = region;
@@ -69,6 +72,11 @@ final class PlainHttp {
 
   /** {@code crc32c} is in Base64. Returns the ETag, if the reply has one. */
   @Nullable String put(
+      String key, Map<String, List<String>> query, String crc32c, ByteBuffer... content) {
+    return gate.<@Nullable String>pass(() -> putNow(key, query, crc32c, content));
+  }
+
+  private @Nullable String putNow(
       String key, Map<String, List<String>> query, String crc32c, ByteBuffer... content) {
     String length = Long.toString(Checked.length(content));
     ByteBuffer head =

@@ -45,6 +45,7 @@ final class RangeReads {
   /** A proxy or a client certificate needs the SDK's own client. */
   private final boolean direct = TlsUploads.mayConnectDirectly();
 
+  private final ServerGate gate;
   private final Duration patience;
   private final ScheduledExecutorService timer;
   private final Map<ReadConnections.Server, ReadConnections> servers = new ConcurrentHashMap<>();
@@ -52,7 +53,8 @@ final class RangeReads {
   private final Map<String, Signed> requests = new ConcurrentHashMap<>();
   private volatile long sweptNanos;
 
-  RangeReads(Duration patience, ScheduledExecutorService timer, LongSupplier nanoTime) {
+  RangeReads(ServerGate gate, Duration patience, ScheduledExecutorService timer, LongSupplier nanoTime) {
+    this.gate = gate;
     this.patience = patience;
     this.timer = timer;
     this.nanoTime = nanoTime;
@@ -95,7 +97,7 @@ final class RangeReads {
     String range = "bytes=" + offset + "-" + (offset + Math.max(into.remaining(), 1) - 1);
     long now = nanoTime.getAsLong();
     Signed known = requests.get(name);
-    if (known != null && into.hasArray() && now - known.nanos < REUSED_NANOS) {
+    if (known != null && gate.isOpen() && into.hasArray() && now - known.nanos < REUSED_NANOS) {
       int count = readAgain(known, range, offset, into);
       if (count >= 0) {
         return count;

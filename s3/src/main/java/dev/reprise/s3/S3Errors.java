@@ -20,6 +20,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** What a server's refusals mean. */
 final class S3Errors {
   static final int FORBIDDEN = 403;
+  private static final int TOO_MANY_REQUESTS = 429;
   private static final int INSUFFICIENT_STORAGE = 507;
   private static final Set<Integer> PASSING = Set.of(500, 502, 503, 504);
 
@@ -40,7 +41,15 @@ final class S3Errors {
         || String.valueOf(e.getMessage()).contains("no space left on device");
   }
 
+  /** Whether a reply says that the server is in trouble, and nothing about the request. */
+  static boolean isRefusal(int status) {
+    return status == TOO_MANY_REQUESTS || PASSING.contains(status);
+  }
+
   private static boolean mayPass(SdkException e) {
+    if (e instanceof ServerGate.Shut) {
+      return true;
+    }
     if (e instanceof S3Exception reply) {
       return reply.isThrottlingException() || PASSING.contains(reply.statusCode());
     }

@@ -90,6 +90,7 @@ final class S3Store implements Deferring {
   private final S3Url url;
   private final S3Client client;
   private final S3Writer writer;
+  private final ServerGate gate;
   private final RangeReads ranges;
   private final String server;
   private final DefaultCredentialsProvider credentials =
@@ -102,11 +103,12 @@ final class S3Store implements Deferring {
 
   S3Store(S3Url url, Duration patience, LongSupplier nanoTime) {
     this.url = url;
-    ranges = new RangeReads(patience, TIMEOUTS, nanoTime);
+    gate = ServerGate.of(url, patience);
+    ranges = new RangeReads(gate, patience, TIMEOUTS, nanoTime);
     var builder =
         S3Client.builder()
             .credentialsProvider(credentials)
-            .httpClient(RangeReads.addingRanges(POOLS.computeIfAbsent(patience, S3Store::pool)))
+            .httpClient(gate.before(RangeReads.addingRanges(POOLS.computeIfAbsent(patience, S3Store::pool))))
             .overrideConfiguration(sdk -> sdk.scheduledExecutorService(TIMEOUTS))
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -122,7 +124,7 @@ final class S3Store implements Deferring {
                 && "http".equals(endpoint.getScheme())
                 && url.sse() == null
                 && PlainHttp.AVAILABLE
-            ? new PlainHttp(endpoint, url.bucket(), endpointRegion(), credentials, patience)
+            ? new PlainHttp(endpoint, url.bucket(), endpointRegion(), credentials, gate, patience)
             : null;
     try {
       client = builder.build();
@@ -202,6 +204,7 @@ final class S3Store implements Deferring {
   public int read(String name, long offset, ByteBuffer into) throws IOException {
     boolean whole = offset == 0 && into.isDirect() && !into.isReadOnly();
     if (plainHttp != null
+        && gate.isOpen()
         && writer.reachedDirectly()
         && whole
         && S3Writer.worthAConnection(into.remaining())) {

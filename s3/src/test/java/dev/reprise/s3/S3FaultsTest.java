@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Urgency;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.reprise.fixtures.FreePorts;
@@ -269,6 +272,32 @@ class S3FaultsTest {
     }
     replies(error(400, "InvalidArgument"));
     assertThatThrownBy(() -> store.read("object")).isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void storesOnARefusingServerShareOneBudgetOfRequestsThatAProbeNeedNotWaitFor() throws Exception {
+    int refusals = 1_000;
+    script.addAll(Collections.nCopies(refusals, error(503, "SlowDown")));
+    Duration patience = Duration.ofSeconds(4);
+    long began = System.nanoTime();
+    try (Store one = open(patience);
+        Store other = open(patience)) {
+      Parallel.forEach(
+          work -> new Thread(work).start(),
+          IntStream.range(0, 32).boxed().toList(),
+          i -> {
+            assertThatThrownBy(() -> (i % 2 == 0 ? one : other).read("object"))
+                .isInstanceOf(Unavailable.class)
+                .hasMessageContaining("503");
+          });
+
+      // One for each caller before any has failed, the credits, and then one after each pause.
+      long pauses = 22 + Duration.ofNanos(System.nanoTime() - began).toSeconds() / 2;
+      assertThat(refusals - script.size()).isLessThanOrEqualTo((int) (32 + 16 + pauses));
+      script.clear();
+      replies(reply(200, "back"));
+      assertThat(Urgency.PROBE.call(() -> one.read("object"))).asString(UTF_8).isEqualTo("back");
+    }
   }
 
   @Test

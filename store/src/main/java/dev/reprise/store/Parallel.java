@@ -62,7 +62,7 @@ public final class Parallel {
         };
     var lanes = new CompletableFuture<?>[Math.min(WIDTH, items.size())];
     for (int i = 0; i < lanes.length; i++) {
-      lanes[i] = CompletableFuture.runAsync(lane, executor);
+      lanes[i] = CompletableFuture.runAsync(Urgency.current().around(lane), executor);
     }
     try {
       CompletableFuture.allOf(lanes).join();

@@ -3,11 +3,12 @@ package dev.reprise.cluster.control;
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
+import dev.reprise.store.Outages;
+import dev.reprise.store.Urgency;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Canvass;
 import dev.reprise.protocol.ControlMessage.Canvassed;
 import dev.reprise.protocol.ControlMessage.Missed;
-import dev.reprise.protocol.Environment;
 import dev.reprise.protocol.FailureDetector;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.OpenRequest;
@@ -286,16 +287,16 @@ final class Election {
         });
   }
 
-  private void poll(Environment.Work<Optional<Term>> read) {
+  private void poll(Outages.Call<Optional<Term>> read) {
     poll(read, _ -> {});
   }
 
-  private void poll(Environment.Work<Optional<Term>> read, Consumer<Optional<Term>> then) {
+  private void poll(Outages.Call<Optional<Term>> read, Consumer<Optional<Term>> then) {
     polls++;
     long begunAt = context.now();
     polledAt = begunAt;
     context.env.io(
-        read,
+        () -> Urgency.PROBE.call(read),
         found -> {
           polls--;
           context.storeAnswered();

@@ -1,5 +1,8 @@
 package dev.reprise.cluster.leader;
 
+import java.util.function.Consumer;
+import dev.reprise.store.Outages;
+import dev.reprise.store.Urgency;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Request;
@@ -258,7 +261,8 @@ final class Sweeper {
     Set<Long> done = collected;
     Set<String> unusedJars = new TreeSet<>(jars);
     history.versions().forEach(version -> unusedJars.remove(version.submission().code().name()));
-    sweeps.run(
+    inBackground(
+        sweeps,
         () -> {
           manifest.checkHolds(history);
           for (String jar : unusedJars) {
@@ -291,6 +295,10 @@ final class Sweeper {
         });
   }
 
+  private static <T> void inBackground(BlockingJob job, Outages.Call<T> work, Consumer<T> done) {
+    job.run(() -> Urgency.BACKGROUND.call(work), done);
+  }
+
   static int changesASummary(int epochs, int tasks) {
     int usual =
         Math.clamp(
@@ -304,12 +312,13 @@ final class Sweeper {
     boolean atRest = history.ended() && sweptChange == history.change();
     long changes = changesASummary(history.epochs().size(), history.snapshots().size());
     if (summarised < 0) {
-      summaries.run(manifest::summarised, number -> summarised = number);
+      inBackground(summaries, manifest::summarised, number -> summarised = number);
     } else if (history.change() - summarised >= (atRest ? 1 : changes)
         || summarised < history.lastEviction()) {
       long aged = context.now() - agingSince >= TRIM_LAG_MILLIS ? aging : 0;
       boolean drops = aged > trimmed;
-      summaries.run(
+      inBackground(
+          summaries,
           () -> {
             if (drops) {
               manifest.dropSummariesBefore(aged);

@@ -5,6 +5,7 @@ import static dev.reprise.store.upload.Uploads.Priority.CHECKPOINT;
 import static dev.reprise.store.upload.Uploads.Priority.OUTPUT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.reprise.store.Urgency;
 import dev.reprise.host.Threads;
 import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
@@ -125,7 +126,7 @@ public final class UploadQueue implements AutoCloseable {
           upload.fail();
           return;
         }
-        if (epochs != null && (upload.priority == CHECKPOINT || upload.priority == OUTPUT)) {
+        if (epochs != null && upload.isAwaited()) {
           epochs.wrote(upload.bytes);
         }
         schedule.add(upload);
@@ -196,6 +197,11 @@ public final class UploadQueue implements AutoCloseable {
     public boolean cancel(boolean interrupt) {
       withdraw(upload -> upload == this);
       return isCancelled();
+    }
+
+    /** Whether a commit needs it. */
+    boolean isAwaited() {
+      return priority == CHECKPOINT || priority == OUTPUT;
     }
 
     boolean isWithdrawn() {
@@ -310,8 +316,8 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   /**
-   * Writes until the upload lands, is withdrawn or is aborted. A failing one keeps its slot, which
-   * bounds the requests that a sick store gets.
+   * Writes until the upload lands, is withdrawn or is aborted. A failing one keeps its slot. If a
+   * server is in trouble, the store itself has each try wait for its turn.
    */
   private void writeUntilItLands(Upload upload) throws StoreFull, InterruptedException {
     StoredObject object = upload.object.get();
@@ -322,11 +328,7 @@ public final class UploadQueue implements AutoCloseable {
         schedule.trying(upload);
       }
       try {
-        if (upload.priority == CAPTURE) {
-          upload.abort.put(store, object, upload.content);
-        } else {
-          store.put(object, upload.content);
-        }
+        (upload.isAwaited() ? Urgency.USUAL : Urgency.BACKGROUND).call(() -> put(upload, object));
         if (upload.priority == CAPTURE && upload.isWithdrawn()) {
           store.delete(upload.name); // It may have been purged, and the sweep have passed.
           return;
@@ -345,6 +347,15 @@ public final class UploadQueue implements AutoCloseable {
       pauseMillis = ThreadLocalRandom.current().nextLong(retryMillis);
       retryMillis = Math.min(2 * retryMillis, LONGEST_RETRY_MILLIS);
     }
+  }
+
+  private StoredObject put(Upload upload, StoredObject object) throws IOException {
+    if (upload.priority == CAPTURE) {
+      upload.abort.put(store, object, upload.content);
+    } else {
+      store.put(object, upload.content);
+    }
+    return object;
   }
 
   private synchronized void failed(Upload upload, IOException e) {
