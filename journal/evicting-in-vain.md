@@ -1,5 +1,7 @@
 # When deleting captures brings no room
 
+`EvictionBrake` has since been deleted, as [captures go only while commits wait](bugs/full-store-deletes-captures-though-no-commit-waits.md).
+
 ## The problem
 
 A leader answered a full store by expiring a quarter of its captures every 4 s until the store took writes again. That assumes that a

@@ -159,7 +159,7 @@ public final class Context {
   }
 
   public boolean ownRecordsWait() {
-    return now() < recordsWaitUntil;
+    return now() < recordsWaitUntil || env.awaitsRoom();
   }
 
   /** Whether that is so on any node. */

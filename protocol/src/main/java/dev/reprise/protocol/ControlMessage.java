@@ -39,7 +39,7 @@ public sealed interface ControlMessage {
    * @param resting those that it has stopped leading because they need no leader, until the
    *     controller has it drop them
    * @param demands of those that it leads and that have not ended
-   * @param recordsWait whether one of those is late with a commit while the store is full
+   * @param recordsWait whether a commit waits there for room in the store
    * @param newestLevel the highest feature level that its release supports
    * @param captureBytes what each of those that it leads could give up; null from release 0.7.0
    * @param leadership null from release 0.7.0

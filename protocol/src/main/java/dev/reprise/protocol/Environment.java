@@ -113,6 +113,9 @@ public interface Environment {
    */
   boolean storeFull();
 
+  /** Whether that has held up state or output, and so a commit. */
+  boolean awaitsRoom();
+
   /** The fraction of this node's room for logs that waiting ones have taken. */
   double logRoomUsed();
 

@@ -136,6 +136,11 @@ public final class Worker implements AutoCloseable {
     return uploads.storeFull();
   }
 
+  /** Whether state or output is held up for lack of space in the store. */
+  public boolean awaitsRoom() {
+    return uploads.awaitsRoom();
+  }
+
   /** The fraction of this node's room for logs that waiting ones have taken. */
   public double logRoomUsed() {
     return recorder.roomUsed();

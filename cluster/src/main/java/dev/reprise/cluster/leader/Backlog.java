@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.PipelineStatus.Behind;
 import dev.reprise.runtime.OperatorGauge;
@@ -204,6 +205,8 @@ final class Backlog {
         keptUpAt = noted.keptUpMillis();
         inheritedMillis = noted.waitedMillis();
         worstMillis = noted.worstMillis();
+      } else {
+        keptUpAt = history.epoch(history.lastEpoch()).map(Epoch::commitMillis).orElse(0L);
       }
     } else if (!present.equals(code) && !inSpell) {
       usualLag.clear();

@@ -117,5 +117,8 @@ final class Forgetting {
     }
     store.delete(Layout.reserve(name));
     store.delete(Layout.intentReserve(name));
+    for (String reserve : new Earmarks(name).all()) {
+      store.delete(reserve);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.store.upload.UploadQueue;
 import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
@@ -19,8 +20,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a pipeline's storage bounded. It expires captures by age, by the byte budget and when the
- * store is full, and has the {@link Sweeper} delete what that frees.
+ * Keeps a pipeline's storage bounded. It expires captures by age, by the byte budget and while
+ * commits wait for room in the store, and has the {@link Sweeper} delete what that frees.
  */
 final class Housekeeper {
   /** How long news that the store is full goes on arriving after it has room again. */
@@ -33,13 +34,18 @@ final class Housekeeper {
   private final Store store;
   private final String reserve;
   private final String intentReserve;
+  private final Earmarks earmarks;
   private final PendingCaptures captures;
   private final Shedding shedding;
   private final RestoreGuard guard;
   private final Sweeper sweeper;
   private final BlockingJob reserver;
-  private final EvictionBrake brake = new EvictionBrake();
-  private boolean braked;
+
+  /** Whether commits wait for room, and it has no capture to give up for them. */
+  private boolean hasNoShare;
+
+  private long writtenAt;
+  private volatile List<String> spentEarmarks = List.of();
   private boolean reserved;
   private boolean reservedForOutputs;
   private boolean writeRefused;
@@ -70,6 +76,7 @@ final class Housekeeper {
     store = context.env.store();
     reserve = Layout.reserve(pipeline);
     intentReserve = Layout.intentReserve(pipeline);
+    earmarks = new Earmarks(pipeline);
     sweeper = new Sweeper(context, manifest, guard, wake);
     reserver = new BlockingJob(context, "set space aside", wake);
   }
@@ -79,8 +86,8 @@ final class Housekeeper {
   }
 
   /**
-   * Whether the store has refused a write for lack of space, and no commit has shown room since. A
-   * full S3 server gives that reason for only some of the writes that it fails.
+   * Whether the store has refused a write for lack of space, and a commit that is due has yet to
+   * show room. A full S3 server gives that reason for only some of the writes that it fails.
    */
   boolean storeSeemsFull() {
     return fullSinceCommit || context.storeFull();
@@ -111,16 +118,12 @@ final class Housekeeper {
     long now = draft.nowMillis();
     History base = draft.history();
     Retention retention = base.version().submission().retention();
-    if (full()) {
-      brake.sawFull(context.now());
-    }
     // One round of eviction must be swept, and have had time to help, before the next.
     boolean due =
-        full() && evictionsSwept(base) && sweeper.millisSinceEviction() >= FULL_ECHO_MILLIS;
+        full() && context.recordsWait() && evictionsSwept(base) && sweeper.millisSinceEviction() >= FULL_ECHO_MILLIS;
     long share = due ? shareOfRound(base) : 0;
-    boolean allowed = share > 0 && brake.allows(base, context.now());
-    boolean makeRoom = allowed || (share > 0 && context.recordsWait());
-    braked = due && !makeRoom && (share > 0 || context.recordsWait());
+    boolean makeRoom = share > 0;
+    hasNoShare = due && !makeRoom;
     long patience = base.ended() ? Math.clamp(retention.millis() / 100, 1_000, 60_000) : 60_000;
     if (!writing && !makeRoom && context.now() - Math.max(wroteAt, consideredAt) < patience) {
       return;
@@ -131,7 +134,7 @@ final class Housekeeper {
     }
     long bytes = Expiry.captureBytes(draft.history());
     if (makeRoom || bytes > retention.budgetBytes()) {
-      long round = context.recordsWait() ? Expiry.afterEviction(bytes) : brake.afterRound(bytes);
+      long round = Expiry.afterEviction(bytes);
       long target = makeRoom ? Math.max(round, bytes - share) : retention.budgetBytes() / 10 * 9;
       Expiry.downTo(draft.history(), now, target).forEach(draft::add);
     }
@@ -162,6 +165,7 @@ final class Housekeeper {
   /** Notes how the manifest's last write or read ended. */
   void manifestFailure(@Nullable Exception failure) {
     writeRefused = failure instanceof StoreFull;
+    writtenAt = writeRefused ? writtenAt : context.now();
   }
 
   /**
@@ -182,6 +186,7 @@ final class Housekeeper {
     boolean spends =
         writeRefused && draft.entries().stream().anyMatch(e -> leadsToRoom(e) || freesOutput(e));
     spendsBoth = spends && lastWriteSpent && draft.entries().stream().anyMatch(this::freesOutput);
+    spentEarmarks = spends ? earmarks.namesFor(draft.entries()) : List.of();
     reservedForOutputs &= !spendsBoth;
     reserved &= !spends;
     lastWriteSpent = spends;
@@ -207,6 +212,9 @@ final class Housekeeper {
     store.delete(reserve);
     if (spendsBoth) {
       store.delete(intentReserve);
+    }
+    for (String name : spentEarmarks) {
+      store.delete(name);
     }
   }
 
@@ -234,6 +242,7 @@ final class Housekeeper {
         && !history.epochs().isEmpty()) {
       reserver.run(
           () -> {
+            earmarks.restore(store);
             store.put(reserve, ByteBuffer.allocate(RESERVE_BYTES));
             if (outputsNeedRoom) {
               store.put(intentReserve, ByteBuffer.allocate(RESERVE_BYTES));
@@ -250,10 +259,8 @@ final class Housekeeper {
   private void watchCommits(History history, @Nullable Attempt attempt) {
     Submission submission = history.version().submission();
     long epochMillis = submission.longestEpochMillis();
-    boolean notDue =
-        submission.epochMillis() == Submission.BY_WORK
-            && attempt != null
-            && attempt.isBetweenBarriers();
+    boolean between = attempt != null && attempt.isBetweenBarriers();
+    boolean notDue = submission.epochMillis() == Submission.BY_WORK && between;
     if (!full() || writeRefused) {
       shedding.relieved(false);
     } else if (history.lastEpoch() != lastEpoch
@@ -268,10 +275,13 @@ final class Housekeeper {
       fullSinceCommit = false;
     } else if (full()) {
       fullSinceCommit = true;
-      if (context.now() - committedAt > epochMillis + Math.max(1_000, epochMillis / 2)) {
+      if (context.now() - committedAt > epochMillis + Math.max(1_000, epochMillis / 2)
+          || (!between && context.now() - writtenAt >= UploadQueue.HELD_UP_MILLIS)) {
         context.recordsWaitHere();
         shedding.relieved(false);
       }
+    } else if (between) {
+      fullSinceCommit = false;
     }
   }
 
@@ -281,7 +291,7 @@ final class Housekeeper {
         full()
             && !shedding.isRelieved()
             && (writeRefused
-                || braked
+                || hasNoShare
                 || Expiry.downTo(history, context.env.wallMillis(), 0).isEmpty());
     long open =
         attempt != null && attempt.number() == history.attempt() && !attempt.isHandingOver()

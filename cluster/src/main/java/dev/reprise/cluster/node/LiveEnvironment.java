@@ -477,6 +477,11 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   }
 
   @Override
+  public boolean awaitsRoom() {
+    return worker.awaitsRoom();
+  }
+
+  @Override
   public double logRoomUsed() {
     return worker.logRoomUsed();
   }

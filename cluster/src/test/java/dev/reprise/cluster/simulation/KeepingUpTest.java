@@ -185,6 +185,15 @@ class KeepingUpTest {
   }
 
   @Test
+  void norIsItIfTheBacklogBeginsUnderANewLeader() {
+    run(600, 1_000);
+    world.kill(rig.leader("p"), false);
+    world.behind = true;
+    run(20, 0);
+    assertThat(rig.status("p").behind().byMillis()).isBetween(18_000L, 24_000L);
+  }
+
+  @Test
   void aLeaderThatNeverSawItKeepUpGivesNoAmount() {
     world.behind = true;
     world.kill(rig.leader("p"), false);

@@ -3,6 +3,7 @@ package dev.reprise.cluster.simulation;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.store.upload.UploadQueue;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.sink.EarlyCopy;
@@ -766,6 +767,10 @@ final class ModelTasks implements NodeShare {
 
   /** An upload that was under way may land even after the deployment is closed. */
   private void land(String name, byte[] content, Group group) {
+    land(name, content, group, time.now());
+  }
+
+  private void land(String name, byte[] content, Group group, long since) {
     if (closed && time.chance(0.7)) {
       return;
     }
@@ -779,9 +784,12 @@ final class ModelTasks implements NodeShare {
       }
     } catch (StoreFull _) {
       node.sawFullStore();
+      if (time.now() - since >= UploadQueue.HELD_UP_MILLIS) {
+        node.heldUpUntil = time.now() + 1_000;
+      }
     }
     if (!closed) {
-      node.after(300, () -> land(name, content, group));
+      node.after(300, () -> land(name, content, group, since));
     }
   }
 

@@ -80,21 +80,6 @@ class OpenBugsTest {
   }
 
   @Test
-  void aFullStoreDeletesCapturesThoughNoCommitWaits() {
-    Ledger ledger = rig.start("p", 3);
-    rig.time.run(100_000);
-    world.everFull = true;
-
-    for (int i = 0; i < 50; i++) {
-      world.nodes.getFirst().sawFullStore();
-      rig.time.run(100);
-    }
-
-    KnownBug.breaks(() ->
-        assertThat(ledger.history().epoch(1).map(Epoch::status)).contains(Epoch.Status.LISTED));
-  }
-
-  @Test
   void tasksMoveForSlowSpellsThatEndBeforeAMoveCanGain() {
     world.input = new ModelLoad(world, 3);
     Ledger ledger = rig.start("p", 8);

@@ -35,6 +35,7 @@ final class SimulatedNode extends Host implements Environment {
   private final NodeOutputs outputs = new NodeOutputs(store, this::open, this::monotonicMillis);
   private final long clockErrorMillis;
   private long fullUntil;
+  long heldUpUntil;
   private final FeatureLevel.Supported levels = world.releaseAt.apply(member.port());
   final ModelRoom room = new ModelRoom(this);
   final ModelDisk disk = new ModelDisk(this);
@@ -320,6 +321,11 @@ final class SimulatedNode extends Host implements Environment {
   @Override
   public boolean storeFull() {
     return time.now() < fullUntil;
+  }
+
+  @Override
+  public boolean awaitsRoom() {
+    return time.now() < heldUpUntil;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.reprise.cluster.simulation;
 import static dev.reprise.cluster.simulation.Rig.EPOCH_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.BooleanSupplier;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
@@ -66,13 +67,13 @@ class StorageTest {
   }
 
   @Test
-  void capturesAreNotAllDeletedForRoomThatNeverComes() {
+  void capturesAreKeptWhileCommitsFitAndLogsDoNot() {
     Ledger ledger = rig.start("p", 3);
     rig.time.run(400_000);
     long listed = rig.status("p").listed();
     takeAllButCrumbs(300_000);
     long kept = rig.status("p").listed();
-    assertThat(kept).as(rig.time::story).isBetween(listed / 2, listed * 3 / 4);
+    assertThat(kept).as(rig.time::story).isGreaterThanOrEqualTo(listed);
 
     world.shared.capacityBytes = Long.MAX_VALUE;
     long epoch = ledger.history().lastEpoch();
@@ -108,13 +109,55 @@ class StorageTest {
   }
 
   @Test
-  void aStoreThatIsFarTooFullGetsMoreRoomInTime() {
-    rig.start("p", 3);
-    rig.time.run(400_000);
-    takeAllButCrumbs(300_000);
-    long kept = rig.status("p").listed();
-    takeAllButCrumbs(350_000);
-    assertThat(rig.status("p").listed()).isBetween(kept * 2 / 3, kept * 4 / 5);
+  void aRefusedWriteThatNoCommitWaitsForCostsNoCapture() {
+    Ledger ledger = rig.start("p", 3);
+    rig.time.run(100_000);
+    world.everFull = true;
+
+    for (int i = 0; i < 50; i++) {
+      world.nodes.getFirst().sawFullStore();
+      rig.time.run(100);
+    }
+
+    assertThat(ledger.history().epoch(1).map(Epoch::status)).contains(Epoch.Status.LISTED);
+  }
+
+  @Test
+  void aCommitThatIsRefusedGetsRoomLongBeforeItsEpochIsOverdue() {
+    rig.status(World.submission("p", 3, Rig.ENDLESS, 60_000, World.OPERATORS, Retention.DEFAULT));
+    Ledger ledger = world.ledger("p");
+    rig.timeUntil(() -> ledger.history().lastEpoch() == 4);
+    rig.time.run(55_000);
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes();
+
+    assertThat(rig.timeUntil(() -> ledger.history().lastEpoch() == 5)).isLessThan(12_000);
+  }
+
+  @Test
+  void capturesCanBeGivenUpThoughTheReserveHasGoneOnCommits() {
+    Ledger ledger = rig.start("p", 3);
+    rig.time.run(100_000);
+    world.everFull = true;
+    world.shared.delete(Layout.reserve("p"));
+    world.shared.capacityBytes = world.shared.usedBytes();
+    long epoch = ledger.history().lastEpoch();
+
+    assertThat(rig.timeUntil(() -> ledger.history().lastEpoch() > epoch + 1)).isLessThan(10_000);
+  }
+
+  @Test
+  void statusStopsSayingThatTheStoreIsFullThoughTheNextCommitIsFarOff() {
+    rig.status(World.submission("p", 3, Rig.ENDLESS, 600_000, World.OPERATORS, Retention.DEFAULT));
+    world.everFull = true;
+    rig.time.run(5_000);
+    world.nodes.getFirst().sawFullStore();
+    rig.time.run(1_500);
+    assertThat(rig.status("p").problem()).startsWith("the store is full");
+
+    rig.time.run(10_000);
+
+    assertThat(rig.status("p").problem()).isNull();
   }
 
   @Test
@@ -201,6 +244,32 @@ class StorageTest {
     takeEveryByteOfLessThanAReserve(10_000);
 
     assertThat(world.ledger("p").history().ended()).as(rig.time::story).isTrue();
+  }
+
+  @Test
+  void aStopACancelAndAPurgeEachHaveRoomThatNothingElseSpends() {
+    rig.status(World.submission("p", 3, Rig.ENDLESS, EPOCH_MILLIS, List.of(), Retention.DEFAULT));
+    rig.time.run(20_000);
+    Ledger ledger = world.ledger("p");
+    world.everFull = true;
+    world.shared.delete(Layout.reserve("p"));
+    long evicted = ledger.history().lastEviction();
+
+    askWhenFull(new Request.Switch("p", true, 0), () -> ledger.history().stopped());
+    askWhenFull(new Request.Cancel("p"), () -> ledger.history().ended());
+    askWhenFull(
+        new Request.Purge("p", 0, rig.wall()), () -> ledger.history().lastEviction() > evicted);
+  }
+
+  /** Another writer takes all the room that comes before the request, for good. */
+  private void askWhenFull(Request request, BooleanSupplier written) {
+    for (long end = rig.time.now() + 10_000; rig.time.now() < end; rig.time.run(1)) {
+      world.shared.capacityBytes = world.shared.usedBytes();
+    }
+    world.shared.capacityBytes = world.shared.usedBytes();
+    assertThat(written.getAsBoolean()).isFalse();
+    world.ask(request, _ -> {});
+    assertThat(rig.timeUntil(written)).isLessThan(5_000);
   }
 
   private void takeEveryByteOfLessThanAReserve(long millis) {

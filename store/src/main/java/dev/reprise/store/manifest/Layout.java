@@ -87,6 +87,11 @@ public final class Layout {
     return reserve(pipeline) + "-for-intents";
   }
 
+  /** Starts the names of the padding that only one kind of entry may spend. */
+  public static String earmarks(String pipeline) {
+    return reserve(pipeline) + "-to-";
+  }
+
   public static String data(String pipeline) {
     return pipeline(pipeline) + "data/";
   }

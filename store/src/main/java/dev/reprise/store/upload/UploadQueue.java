@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * when each starts.
  */
 public final class UploadQueue implements AutoCloseable {
+  /** A write that is refused for so long is held up. Logs that fail take room for a moment. */
+  public static final long HELD_UP_MILLIS = 1_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(UploadQueue.class);
   private static final double SECONDS_BETWEEN_WARNINGS = 10;
   private static final long LONGEST_RETRY_MILLIS = 500;
@@ -53,6 +56,7 @@ public final class UploadQueue implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.shared("upload"));
 
   private volatile double fullAt = Double.NEGATIVE_INFINITY;
+  private volatile double heldUpAt = Double.NEGATIVE_INFINITY;
   private volatile long mostLogBytes = Long.MAX_VALUE;
   private double warnedAt = Double.NEGATIVE_INFINITY;
   private boolean closed;
@@ -157,6 +161,7 @@ public final class UploadQueue implements AutoCloseable {
     final long bytes;
     final CountDownLatch withdrawn = new CountDownLatch(1);
     volatile Abort abort = new Abort();
+    double firstFullAt = Double.POSITIVE_INFINITY;
 
     Upload(
         Session session,
@@ -228,6 +233,11 @@ public final class UploadQueue implements AutoCloseable {
   /** Whether the store has refused a write for lack of space in the last second. */
   public boolean storeFull() {
     return clock.getAsDouble() - fullAt < 1;
+  }
+
+  /** Whether state or output has been held up for lack of space in the last second. */
+  public boolean awaitsRoom() {
+    return clock.getAsDouble() - heldUpAt < 1;
   }
 
   @Override
@@ -362,6 +372,10 @@ public final class UploadQueue implements AutoCloseable {
     double now = clock.getAsDouble();
     if (e instanceof StoreFull) {
       fullAt = now;
+      upload.firstFullAt = Math.min(upload.firstFullAt, now);
+      if (upload.isAwaited() && now - upload.firstFullAt >= HELD_UP_MILLIS / 1e3) {
+        heldUpAt = now;
+      }
     }
     if (now - warnedAt >= SECONDS_BETWEEN_WARNINGS) {
       warnedAt = now;

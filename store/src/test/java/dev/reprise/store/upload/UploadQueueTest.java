@@ -6,6 +6,7 @@ import static dev.reprise.store.upload.Uploads.Priority.COMPACTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
@@ -64,6 +65,24 @@ class UploadQueueTest {
     assertThat(queue.storeFull()).isTrue();
     last.land();
     assertThat(result.get()).isEqualTo(Checked.describe("state", content));
+  }
+
+  @Test
+  void onlyAWriteThatACommitNeedsAndThatIsRefusedForASecondAwaitsRoom() throws Exception {
+    for (var priority : List.of(COMPACTION, CHECKPOINT)) {
+      var result = put(priority, "state");
+      writes.take().fail(new StoreFull("test", "no space"));
+      Write second = writes.take();
+      assertThat(queue.awaitsRoom()).isFalse();
+      nanos.addAndGet(2_000_000_000);
+      second.fail(new StoreFull("test", "no space"));
+      Write last = writes.take();
+      assertThat(queue.awaitsRoom()).isEqualTo(priority == CHECKPOINT);
+      last.land();
+      result.get();
+    }
+    nanos.addAndGet(2_000_000_000);
+    assertThat(queue.awaitsRoom()).isFalse();
   }
 
   @Test
