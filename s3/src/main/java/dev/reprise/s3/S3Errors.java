@@ -47,9 +47,6 @@ final class S3Errors {
   }
 
   private static boolean mayPass(SdkException e) {
-    if (e instanceof ServerGate.Shut) {
-      return true;
-    }
     if (e instanceof S3Exception reply) {
       return reply.isThrottlingException() || PASSING.contains(reply.statusCode());
     }
@@ -58,6 +55,7 @@ final class S3Errors {
         .anyMatch(it ->
             it instanceof IOException
                 || it instanceof RetryableException
+                || it instanceof ServerGate.Shut
                 || it instanceof XMLStreamException);
   }
 

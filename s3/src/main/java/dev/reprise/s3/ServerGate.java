@@ -26,15 +26,9 @@ import software.amazon.awssdk.http.SdkHttpClient;
  * waits for one server asks nothing more of the others.
  */
 final class ServerGate {
-  /** A request got no turn, and was not sent. The SDK does not repeat it. */
-  static final class Shut extends SdkClientException {
+  /** Causes the failure of a request that got no turn. The SDK does not repeat that. */
+  static final class Shut extends RuntimeException {
     private static final long serialVersionUID = 1;
-
-    private Shut(String lastFailure) {
-      super(
-          SdkClientException.builder()
-              .message("the server is failing requests, most lately with: " + lastFailure));
-    }
   }
 
   private record Key(String server, String bucket, Duration patience) {}
@@ -157,7 +151,7 @@ final class ServerGate {
       throw AbortedException.create("interrupted while waiting for the server", e);
     }
     if (withdraw(go)) {
-      throw new Shut(lastFailure);
+      throw SdkClientException.create("the server is failing requests, most lately with: " + lastFailure, new Shut());
     }
   }
 
