@@ -42,12 +42,21 @@ final class NodeCalls implements Transport.Listener, AutoCloseable {
     transport = new Transport(credentials, 1, this);
   }
 
+  /** A number for all the calls of one operation. */
+  long newSeries() {
+    return ids.incrementAndGet();
+  }
+
   Reply call(Member node, Request request) throws Unanswered, InterruptedIOException {
+    return call(node, request, 0);
+  }
+
+  Reply call(Member node, Request request, long series) throws Unanswered, InterruptedIOException {
     long id = ids.incrementAndGet();
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     waiting.put(id, new Waiting(node, reply));
     try {
-      transport.send(node, Messages.encode(new ControlMessage.Ask(id, request)));
+      transport.send(node, Messages.encode(new ControlMessage.Ask(id, request, series)));
       return reply.get(REPLY_SECONDS, TimeUnit.SECONDS);
     } catch (ExecutionException e) {
       throw (Unanswered) e.getCause();

@@ -65,13 +65,14 @@ final class Router {
 
   private Reply ask(Request request, Member first, Runnable sending) throws IOException {
     long giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
+    long series = calls.newSeries();
     for (Member node = first; ; node = term().controller()) {
       String obstacle;
       try {
         Reply reply = new Reply.Retry(node + " has not shown that it can write to this store");
-        if (mayAsk(node, request)) {
+        if (mayAsk(node, request, series)) {
           sending.run();
-          reply = calls.call(node, request);
+          reply = calls.call(node, request, series);
         }
         everAnswered = true;
         while (reply instanceof Reply.Redirect(Member next)) {
@@ -79,7 +80,7 @@ final class Router {
             giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
           }
           node = next;
-          reply = calls.call(node, request);
+          reply = calls.call(node, request, series);
         }
         if (!(reply instanceof Reply.Retry(String why))) {
           return reply;
@@ -127,9 +128,9 @@ final class Router {
   }
 
   /** Whether the node works on this store, and not on the one that this was copied from. */
-  private boolean mayAsk(Member node, Request request) throws IOException, NodeCalls.Unanswered {
+  private boolean mayAsk(Member node, Request request, long series) throws IOException, NodeCalls.Unanswered {
     if (!suffices(request)
-        && calls.call(node, new Request.Pulse()) instanceof Reply.Pulsed pulsed) {
+        && calls.call(node, new Request.Pulse(), series) instanceof Reply.Pulsed pulsed) {
       synchronized (proof) {
         if (!suffices(request)) {
           verdict = proof.judge(pulsed);

@@ -36,6 +36,8 @@ public final class Context {
 
   public final SentErrands errands = new SentErrands(this);
 
+  final RepeatedAsks repeatedAsks = new RepeatedAsks();
+
   private Roster roster = Roster.NONE;
   private Set<String> witnesses = Set.of();
   private boolean storeFullElsewhere;

@@ -24,8 +24,16 @@ import org.jspecify.annotations.Nullable;
  * sender's whole intent or is counted by one that does.
  */
 public sealed interface ControlMessage {
-  /** From a client; the {@link Answer} has the same id. */
-  record Ask(long id, Request request) implements ControlMessage {}
+  /**
+   * From a client; the {@link Answer} has the same id.
+   *
+   * @param series the same for all the asks of one operation, or 0
+   */
+  record Ask(long id, Request request, long series) implements ControlMessage {
+    public Ask(long id, Request request) {
+      this(id, request, 0);
+    }
+  }
 
   record Answer(long id, Reply reply) implements ControlMessage {}
 

@@ -11,6 +11,7 @@ public final class OpenRequest {
   private final Member client;
   private final ControlMessage.Ask ask;
   private final UnaryOperator<Reply> visible;
+  private final long cameAt;
   private final long askedAt;
   private final long askedAtWall;
 
@@ -20,7 +21,8 @@ public final class OpenRequest {
     this.context = context;
     this.client = client;
     this.ask = ask;
-    askedAt = context.now();
+    cameAt = context.now();
+    askedAt = context.repeatedAsks.firstAskedAt(client, ask, cameAt);
     askedAtWall = context.env.wallMillis();
   }
 
@@ -28,6 +30,7 @@ public final class OpenRequest {
     return ask.request();
   }
 
+  /** The operation had begun by then, so anything that was read later is new enough for it. */
   public long askedAt() {
     return askedAt;
   }
@@ -37,10 +40,11 @@ public final class OpenRequest {
   }
 
   public boolean overdue() {
-    return context.now() - askedAt >= PATIENCE_MILLIS;
+    return context.now() - cameAt >= PATIENCE_MILLIS;
   }
 
   public void answer(Reply reply) {
+    context.repeatedAsks.answered(client, ask, askedAt, overdue());
     context.env.send(client, new ControlMessage.Answer(ask.id(), visible.apply(reply)));
   }
 }

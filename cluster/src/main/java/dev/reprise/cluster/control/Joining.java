@@ -32,7 +32,7 @@ final class Joining {
   boolean admits(Member controller) {
     done |= controller.equals(context.self);
     if (!done && !judging) {
-      context.env.send(controller, new ControlMessage.Ask(0, new Request.Pulse()));
+      context.env.send(controller, new ControlMessage.Ask(0, new Request.Pulse(), 1));
     }
     return done;
   }

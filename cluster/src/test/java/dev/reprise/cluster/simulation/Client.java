@@ -42,7 +42,7 @@ final class Client extends Host {
 
   private void ask(Member node) {
     retry(4_000);
-    world.network.send(member, node, new ControlMessage.Ask(id, request));
+    world.network.send(member, node, new ControlMessage.Ask(id, request, 1));
   }
 
   /** Starts again from the controller, unless something else happens first. */

@@ -2,6 +2,7 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
@@ -137,6 +138,26 @@ class SlowHandoverTest {
     rig.time.run(30_000);
 
     assertThat(ledgers).map(Ledger::history).map(History::attempt).isEqualTo(attempts);
+  }
+
+  @Test
+  void aNodeJoinsAndAStopIsAnsweredThoughEachCallTakesASecond() {
+    var rig = new Rig(1, 3);
+    rig.start("p", 1);
+    SimulatedNode leader = rig.leader("p");
+    SimulatedNode idle =
+        rig.except(leader).stream().filter(it -> !it.equals(rig.controller())).toList().getLast();
+    rig.world.kill(idle, false);
+    rig.world.shared.stallMillis = (host, _) -> host instanceof SimulatedNode ? 1_000 : 0;
+    var answered = new AtomicBoolean();
+
+    rig.world.restart();
+    rig.world.ask(new Request.Switch("p", true, 0), _ -> answered.set(true));
+
+    assertThat(rig.timeUntil(answered::get)).isLessThan(60_000);
+    rig.world.ask(new Request.Switch("p", true, 1), _ -> answered.set(false));
+    assertThat(rig.timeUntil(() -> !answered.get())).isLessThan(20_000);
+    assertThat(((Reply.Cluster) rig.world.call(new Request.Overview())).nodes()).hasSize(3);
   }
 
   @Test
