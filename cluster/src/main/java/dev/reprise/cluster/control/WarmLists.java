@@ -30,6 +30,10 @@ final class WarmLists {
     @Nullable StoredObject jar;
     Environment.@Nullable Compiling compiling;
     long attempt;
+
+    /** Each leader of an attempt numbers its lists afresh. */
+    @Nullable Member leader;
+
     long list;
     long lapsesAt;
 
@@ -61,8 +65,12 @@ final class WarmLists {
       return;
     }
     boolean follows =
-        order.base() == 0 || (order.attempt() == held.attempt && order.base() == held.list);
+        order.base() == 0
+            || (order.attempt() == held.attempt
+                && leader.equals(held.leader)
+                && order.base() == held.list);
     if (follows) {
+      held.leader = leader;
       apply(order, held);
     }
     context.env.send(
