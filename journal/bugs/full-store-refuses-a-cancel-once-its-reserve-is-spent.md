@@ -4,8 +4,9 @@
 
 **Cause.** One reserve served every entry that might lead to room, and the first of those spent it.
 
-**Fix.** `Earmarks` keeps 64 KiB for each of `stop`, `cancel`, `purge` and eviction, which nothing else spends.
+**Fix.** Whoever spends the reserve puts 16 KiB straight back for each of `stop`, `cancel`, `purge` and eviction, which nothing else spends.
+The first version wrote those beforehand, at five more requests for each pipeline on a healthy store. That shifted the simulation's random numbers, and showed two tests that pass only by their seed. Without those requests, `AdaptingTest.keyedTasksStayOnASlowNodeIfTheirHeirsHaveNoRoom` failed at 16 of seeds 1 to 20, and `PlacementTest.aPipelineWhoseLoadSwingsDoesNotKeepMoving` at 2 of 5.
 
 **Test.** `StorageTest.aStopACancelAndAPurgeEachHaveRoomThatNothingElseSpends` failed without the fix.
 
-**Cost.** Each pipeline stores 256 KiB more, and each new leader makes one more listing, on the manifest's server. Another writer can still take the room in the moment between its deletion and the write.
+**Cost.** Other changes get 192 KiB of the reserve, in place of 256. Another writer can still take the room in the moment between a deletion and the next write.

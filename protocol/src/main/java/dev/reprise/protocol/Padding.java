@@ -1,8 +1,8 @@
 package dev.reprise.protocol;
 
+import java.util.List;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
-import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 
@@ -24,7 +24,7 @@ public final class Padding {
       return write.run();
     } catch (StoreFull full) {
       for (String pipeline : Manifest.pipelines(store)) {
-        store.delete(Layout.reserve(pipeline));
+        new Earmarks(store, pipeline).makeRoomFor(List.of());
         try {
           return write.run();
         } catch (StoreFull _) {

@@ -2,6 +2,7 @@ package dev.reprise.cluster.leader;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.protocol.Earmarks;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.OpenRequest;
@@ -115,10 +116,6 @@ final class Forgetting {
         store.delete(object.name());
       }
     }
-    store.delete(Layout.reserve(name));
-    store.delete(Layout.intentReserve(name));
-    for (String reserve : new Earmarks(name).all()) {
-      store.delete(reserve);
-    }
+    new Earmarks(store, name).deleteAll();
   }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.protocol.Earmarks;
 import dev.reprise.store.upload.UploadQueue;
 import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.BlockingJob;
@@ -45,7 +46,6 @@ final class Housekeeper {
   private boolean hasNoShare;
 
   private long writtenAt;
-  private volatile List<String> spentEarmarks = List.of();
   private boolean reserved;
   private boolean reservedForOutputs;
   private boolean writeRefused;
@@ -76,7 +76,7 @@ final class Housekeeper {
     store = context.env.store();
     reserve = Layout.reserve(pipeline);
     intentReserve = Layout.intentReserve(pipeline);
-    earmarks = new Earmarks(pipeline);
+    earmarks = new Earmarks(store, pipeline);
     sweeper = new Sweeper(context, manifest, guard, wake);
     reserver = new BlockingJob(context, "set space aside", wake);
   }
@@ -186,7 +186,6 @@ final class Housekeeper {
     boolean spends =
         writeRefused && draft.entries().stream().anyMatch(e -> leadsToRoom(e) || freesOutput(e));
     spendsBoth = spends && lastWriteSpent && draft.entries().stream().anyMatch(this::freesOutput);
-    spentEarmarks = spends ? earmarks.namesFor(draft.entries()) : List.of();
     reservedForOutputs &= !spendsBoth;
     reserved &= !spends;
     lastWriteSpent = spends;
@@ -208,13 +207,10 @@ final class Housekeeper {
   }
 
   /** Blocks. */
-  void deleteReserve() throws IOException {
-    store.delete(reserve);
+  void deleteReserve(List<Entry> entries) throws IOException {
+    earmarks.makeRoomFor(entries);
     if (spendsBoth) {
       store.delete(intentReserve);
-    }
-    for (String name : spentEarmarks) {
-      store.delete(name);
     }
   }
 
@@ -242,7 +238,6 @@ final class Housekeeper {
         && !history.epochs().isEmpty()) {
       reserver.run(
           () -> {
-            earmarks.restore(store);
             store.put(reserve, ByteBuffer.allocate(RESERVE_BYTES));
             if (outputsNeedRoom) {
               store.put(intentReserve, ByteBuffer.allocate(RESERVE_BYTES));

@@ -503,7 +503,7 @@ public final class Leader {
     writer.run(
         () -> {
           if (makeRoom) {
-            housekeeper.deleteReserve();
+            housekeeper.deleteReserve(draft.entries());
           }
           return changes.append(base, draft.nowMillis(), draft.entries());
         },

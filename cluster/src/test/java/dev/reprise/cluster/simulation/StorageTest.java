@@ -135,11 +135,13 @@ class StorageTest {
   }
 
   @Test
-  void capturesCanBeGivenUpThoughTheReserveHasGoneOnCommits() {
+  void capturesCanBeGivenUpThoughTheReserveHasGoneOnSomethingElse() {
     Ledger ledger = rig.start("p", 3);
     rig.time.run(100_000);
     world.everFull = true;
-    world.shared.delete(Layout.reserve("p"));
+    world.shared.capacityBytes = world.shared.usedBytes();
+    rig.status(new Request.Keep("p", new Hold(0, 1, Long.MAX_VALUE)));
+    assertThat(world.shared.has(Layout.reserve("p"))).isFalse();
     world.shared.capacityBytes = world.shared.usedBytes();
     long epoch = ledger.history().lastEpoch();
 
@@ -252,7 +254,6 @@ class StorageTest {
     rig.time.run(20_000);
     Ledger ledger = world.ledger("p");
     world.everFull = true;
-    world.shared.delete(Layout.reserve("p"));
     long evicted = ledger.history().lastEviction();
 
     askWhenFull(new Request.Switch("p", true, 0), () -> ledger.history().stopped());
