@@ -2,6 +2,7 @@ package dev.reprise.cluster.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.reprise.store.Urgency;
 import dev.reprise.protocol.Checkup;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Worker;
@@ -28,7 +29,7 @@ final class CheckupRunner {
     var probe = new StoreProbe(store, System::nanoTime);
     upload =
         new TimedWrites(
-            crowded -> probe.write(crowded || worker.congested()), threads, System::nanoTime);
+            crowded -> Urgency.PROBE.call(() -> probe.write(crowded || worker.congested())), threads, System::nanoTime);
   }
 
   private double uploads() {
