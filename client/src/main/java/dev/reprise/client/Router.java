@@ -128,7 +128,8 @@ final class Router {
   }
 
   /** Whether the node works on this store, and not on the one that this was copied from. */
-  private boolean mayAsk(Member node, Request request, long series) throws IOException, NodeCalls.Unanswered {
+  private boolean mayAsk(Member node, Request request, long series)
+      throws IOException, NodeCalls.Unanswered {
     if (!suffices(request)
         && calls.call(node, new Request.Pulse(), series) instanceof Reply.Pulsed pulsed) {
       synchronized (proof) {

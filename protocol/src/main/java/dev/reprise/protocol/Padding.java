@@ -1,10 +1,10 @@
 package dev.reprise.protocol;
 
-import java.util.List;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * Makes room for the writes that start a node or elect a controller. Only a leader can expire

@@ -53,7 +53,8 @@ final class RangeReads {
   private final Map<String, Signed> requests = new ConcurrentHashMap<>();
   private volatile long sweptNanos;
 
-  RangeReads(ServerGate gate, Duration patience, ScheduledExecutorService timer, LongSupplier nanoTime) {
+  RangeReads(
+      ServerGate gate, Duration patience, ScheduledExecutorService timer, LongSupplier nanoTime) {
     this.gate = gate;
     this.patience = patience;
     this.timer = timer;

@@ -108,7 +108,9 @@ final class S3Store implements Deferring {
     var builder =
         S3Client.builder()
             .credentialsProvider(credentials)
-            .httpClient(gate.before(RangeReads.addingRanges(POOLS.computeIfAbsent(patience, S3Store::pool))))
+            .httpClient(
+                gate.before(
+                    RangeReads.addingRanges(POOLS.computeIfAbsent(patience, S3Store::pool))))
             .overrideConfiguration(sdk -> sdk.scheduledExecutorService(TIMEOUTS))
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

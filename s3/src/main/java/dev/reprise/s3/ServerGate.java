@@ -2,7 +2,6 @@ package dev.reprise.s3;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import org.jspecify.annotations.Nullable;
 import dev.reprise.host.Interrupts;
 import dev.reprise.store.Abort;
 import dev.reprise.store.Urgency;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -151,7 +151,8 @@ final class ServerGate {
       throw AbortedException.create("interrupted while waiting for the server", e);
     }
     if (withdraw(go)) {
-      throw SdkClientException.create("the server is failing requests, most lately with: " + lastFailure, new Shut());
+      throw SdkClientException.create(
+          "the server is failing requests, most lately with: " + lastFailure, new Shut());
     }
   }
 

@@ -3,8 +3,6 @@ package dev.reprise.cluster.control;
 import static dev.reprise.protocol.Context.BEAT_MILLIS;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
-import dev.reprise.store.Outages;
-import dev.reprise.store.Urgency;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Canvass;
 import dev.reprise.protocol.ControlMessage.Canvassed;
@@ -16,7 +14,9 @@ import dev.reprise.protocol.Padding;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.protocol.Term;
+import dev.reprise.store.Outages;
 import dev.reprise.store.Store;
+import dev.reprise.store.Urgency;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.store.manifest.Epoch;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.PipelineStatus.Behind;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;

@@ -2,9 +2,9 @@ package dev.reprise.cluster.leader;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.reprise.protocol.Earmarks;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Earmarks;
 import dev.reprise.protocol.OpenRequest;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;

@@ -1,10 +1,9 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.protocol.Earmarks;
-import dev.reprise.store.upload.UploadQueue;
 import dev.reprise.connect.Connectors;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
+import dev.reprise.protocol.Earmarks;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
@@ -14,6 +13,7 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.upload.UploadQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -120,7 +120,10 @@ final class Housekeeper {
     Retention retention = base.version().submission().retention();
     // One round of eviction must be swept, and have had time to help, before the next.
     boolean due =
-        full() && context.recordsWait() && evictionsSwept(base) && sweeper.millisSinceEviction() >= FULL_ECHO_MILLIS;
+        full()
+            && context.recordsWait()
+            && evictionsSwept(base)
+            && sweeper.millisSinceEviction() >= FULL_ECHO_MILLIS;
     long share = due ? shareOfRound(base) : 0;
     boolean makeRoom = share > 0;
     hasNoShare = due && !makeRoom;

@@ -1,12 +1,11 @@
 package dev.reprise.cluster.leader;
 
-import java.util.function.Consumer;
-import dev.reprise.store.Outages;
-import dev.reprise.store.Urgency;
 import dev.reprise.protocol.BlockingJob;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Request;
+import dev.reprise.store.Outages;
 import dev.reprise.store.Store;
+import dev.reprise.store.Urgency;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

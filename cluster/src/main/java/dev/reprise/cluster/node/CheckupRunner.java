@@ -2,11 +2,11 @@ package dev.reprise.cluster.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.reprise.store.Urgency;
 import dev.reprise.protocol.Checkup;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Store;
+import dev.reprise.store.Urgency;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 
@@ -29,7 +29,9 @@ final class CheckupRunner {
     var probe = new StoreProbe(store, System::nanoTime);
     upload =
         new TimedWrites(
-            crowded -> Urgency.PROBE.call(() -> probe.write(crowded || worker.congested())), threads, System::nanoTime);
+            crowded -> Urgency.PROBE.call(() -> probe.write(crowded || worker.congested())),
+            threads,
+            System::nanoTime);
   }
 
   private double uploads() {

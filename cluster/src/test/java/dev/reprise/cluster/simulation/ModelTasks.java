@@ -3,7 +3,6 @@ package dev.reprise.cluster.simulation;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.store.upload.UploadQueue;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.sink.EarlyCopy;
@@ -39,6 +38,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskLog;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.upload.Pack;
+import dev.reprise.store.upload.UploadQueue;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.ControlMessage;
+import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;

@@ -3,7 +3,6 @@ package dev.reprise.cluster.simulation;
 import static dev.reprise.cluster.simulation.Rig.EPOCH_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.BooleanSupplier;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
@@ -13,6 +12,7 @@ import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

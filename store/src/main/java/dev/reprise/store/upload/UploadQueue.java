@@ -5,7 +5,6 @@ import static dev.reprise.store.upload.Uploads.Priority.CHECKPOINT;
 import static dev.reprise.store.upload.Uploads.Priority.OUTPUT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.reprise.store.Urgency;
 import dev.reprise.host.Threads;
 import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
@@ -13,6 +12,7 @@ import dev.reprise.store.ShardedStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.Urgency;
 import dev.reprise.store.upload.Uploads.Priority;
 import java.io.IOException;
 import java.nio.ByteBuffer;
