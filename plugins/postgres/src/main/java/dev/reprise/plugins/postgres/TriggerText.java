@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -59,17 +60,31 @@ record TriggerText(List<String> statements, List<String> foreign) {
 
   /** A pattern for the column, or the whole row, where it is given a value. */
   private static String target(Column column) {
-    return "(^|\\b(begin|then|else|loop)\\b)\\s*(%1$s|new)\\s*:?=|\\bfor(each)?\\s+(%1$s|new\\s)|\\binto\\s[\\w.,\\s]*?(%1$s|\\bnew(?![\\w.]))"
+    return "(^|\\b(begin|then|else|loop)\\b)\\s*(%1$s|new)\\s*:?=|\\bfor(each)?\\s+(%1$s|new\\s)|\\binto\\s+(strict\\s+)?([\\w.]+\\s*,\\s*)*(%1$s|\\bnew(?![\\w.]))"
         .formatted(field(column));
   }
 
   /** Whether a statement gives the column a value, and not just in place of a null. */
   private static boolean sets(String statement, Column column) {
     return has(statement, target(column))
-        && !has(
-            statement,
-            "\\bif[\\s(]+%1$s\\s+is\\s+null[\\s)]+then|=\\s*coalesce\\s*\\(\\s*%1$s\\s*,"
-                .formatted(field(column)));
+        && !has(statement, "\\bif[\\s(]+%s\\s+is\\s+null[\\s)]+then".formatted(field(column)))
+        && !endsInDefault(statement, column);
+  }
+
+  /** Whether the statement ends in {@code = coalesce(NEW.column, ...)}, with nothing after that. */
+  private static boolean endsInDefault(String statement, Column column) {
+    Matcher call =
+        Pattern.compile("=\\s*coalesce\\s*\\(\\s*%s\\s*,(.*)\\)\\s*$".formatted(field(column)), Pattern.DOTALL)
+            .matcher(statement.replaceAll("'[^']*'", "''"));
+    if (!call.find()) {
+      return false;
+    }
+    int depth = 0;
+    String rest = call.group(1);
+    for (int i = 0; i < rest.length() && depth >= 0; i++) {
+      depth += rest.charAt(i) == '(' ? 1 : rest.charAt(i) == ')' ? -1 : 0;
+    }
+    return depth == 0;
   }
 
   boolean sets(Column column) {

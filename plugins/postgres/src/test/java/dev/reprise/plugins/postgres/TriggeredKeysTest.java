@@ -201,6 +201,9 @@ class TriggeredKeysTest {
         "-- Keeps digits apart.\n new.\"k\" := replace(new.k, '-', '')",
         "IF NEW.v > 0 THEN NEW.k := md5(lower(NEW.k)); END IF",
         "SELECT reverse(NEW.k) INTO NEW.k",
+        "SELECT NEW.v, reverse(NEW.k) INTO STRICT NEW.v, NEW.k",
+        "NEW.k = coalesce(NEW.k, '') || '@shop'",
+        "NEW.k = coalesce(NEW.k, '') || lower('@Shop')",
         "NEW = tidy(NEW)",
         "SELECT * INTO NEW FROM tidy(NEW)",
         "RETURN tidy(NEW)",
@@ -223,6 +226,9 @@ class TriggeredKeysTest {
   @ValueSource(
       strings = {
         "NEW.k := coalesce(NEW.k, 'none')",
+        "NEW.k := coalesce(NEW.k, lower('No)ne'))",
+        "IF NEW.k = '' THEN RAISE 'empty'; END IF; IF false THEN INSERT INTO audit SELECT NEW.k; END IF",
+        "SELECT NEW.v INTO NEW.v FROM pg_am WHERE NEW.k = NEW.k LIMIT 1",
         "IF NEW.k IS NULL THEN NEW.k = 'none'; END IF",
         "NEW.v = length(to_jsonb(NEW)::text) * 0 + NEW.v; RETURN coalesce(NEW, OLD)",
         "RETURN CASE WHEN TG_OP = 'DELETE' THEN OLD ELSE NEW END",
