@@ -74,7 +74,9 @@ record TriggerText(List<String> statements, List<String> foreign) {
   /** Whether the statement ends in {@code = coalesce(NEW.column, ...)}, with nothing after that. */
   private static boolean endsInDefault(String statement, Column column) {
     Matcher call =
-        Pattern.compile("=\\s*coalesce\\s*\\(\\s*%s\\s*,(.*)\\)\\s*$".formatted(field(column)), Pattern.DOTALL)
+        Pattern.compile(
+                "=\\s*coalesce\\s*\\(\\s*%s\\s*,(.*)\\)\\s*$".formatted(field(column)),
+                Pattern.DOTALL)
             .matcher(statement.replaceAll("'[^']*'", "''"));
     if (!call.find()) {
       return false;

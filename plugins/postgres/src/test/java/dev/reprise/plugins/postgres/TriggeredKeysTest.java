@@ -227,7 +227,8 @@ class TriggeredKeysTest {
       strings = {
         "NEW.k := coalesce(NEW.k, 'none')",
         "NEW.k := coalesce(NEW.k, lower('No)ne'))",
-        "IF NEW.k = '' THEN RAISE 'empty'; END IF; IF false THEN INSERT INTO audit SELECT NEW.k; END IF",
+        "IF NEW.k = '' THEN RAISE 'empty'; END IF; IF false THEN INSERT INTO audit SELECT NEW.k;"
+            + " END IF",
         "SELECT NEW.v INTO NEW.v FROM pg_am WHERE NEW.k = NEW.k LIMIT 1",
         "IF NEW.k IS NULL THEN NEW.k = 'none'; END IF",
         "NEW.v = length(to_jsonb(NEW)::text) * 0 + NEW.v; RETURN coalesce(NEW, OLD)",
