@@ -46,6 +46,8 @@ public final class ShardedStore implements Deferring {
   /** No quicker server is avoided, so that servers which keep up fill evenly. */
   private static final long SLOW_WRITE_NANOS = 1_000_000_000;
 
+  private static final long FAR_BEHIND_NANOS = 4 * SLOW_WRITE_NANOS;
+
   private static final int MOST_CHOICES = 4;
 
   private final List<WriteDelay> delays;
@@ -220,13 +222,21 @@ public final class ShardedStore implements Deferring {
     deferring(name).discard(name, ticket);
   }
 
-  /** The first of these names that would be on that server, or the very first if none can be. */
+  /**
+   * The first of these names that would be on that server. It is a {@link #promptName} if none can
+   * be, or if the server is so far behind that a commit should not wait for it.
+   */
   public String nameOn(Store server, Supplier<String> names) {
-    boolean possible = IntStream.range(0, count).anyMatch(i -> shard(i).sharesServerWith(server));
-    return Stream.generate(names)
-        .filter(name -> !possible || holder(name).sharesServerWith(server))
-        .findFirst()
-        .orElseThrow();
+    boolean wanted =
+        IntStream.range(0, count)
+            .anyMatch(
+                i -> shard(i).sharesServerWith(server) && delays.get(i).nanos() < FAR_BEHIND_NANOS);
+    return wanted
+        ? Stream.generate(names)
+            .filter(name -> holder(name).sharesServerWith(server))
+            .findFirst()
+            .orElseThrow()
+        : promptName(names);
   }
 
   private Deferring deferring(String name) throws IOException {

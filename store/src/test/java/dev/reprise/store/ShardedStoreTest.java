@@ -58,6 +58,15 @@ class ShardedStoreTest {
     assertThat(slowed.sharesDuringFirstWrite.getFirst()).isLessThan(20);
   }
 
+  @Test
+  void aNameIsOnTheServerThatIsAskedForUnlessThatIsFarBehind() throws IOException {
+    var slowed = new SlowedServers();
+    slowed.sharesAfterWrites(5_000, 2_000, 10, 10);
+
+    assertThat(slowed.namesOnAsAsked(0)).isLessThan(5);
+    assertThat(slowed.namesOnAsAsked(1)).isEqualTo(100);
+  }
+
   /** Four servers whose writes move a clock on. */
   private final class SlowedServers {
     final List<Store> slow = servers.subList(0, 4).stream().map(this::slowed).toList();
@@ -73,7 +82,9 @@ class ShardedStoreTest {
               getClass().getClassLoader(),
               new Class<?>[] {Store.class},
               (_, method, arguments) -> {
-                if (method.getName().equals("put")) {
+                if (method.getName().equals("sharesServerWith")) {
+                  return server.equals(arguments[0]);
+                } else if (method.getName().equals("put")) {
                   millis += nextWriteMillis;
                   if (sharesDuringFirstWrite.isEmpty()) {
                     sharesDuringFirstWrite = shares();
@@ -107,6 +118,13 @@ class ShardedStoreTest {
         sharded.put(Checked.describe(name, content), content);
       }
       return shares();
+    }
+
+    long namesOnAsAsked(int server) {
+      return Stream.generate(() -> sharded.nameOn(servers.get(server), this::newName))
+          .limit(100)
+          .filter(name -> placeOf(name) == server)
+          .count();
     }
 
     /** How many of a thousand free names each server gets. */

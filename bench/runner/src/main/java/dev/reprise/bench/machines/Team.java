@@ -13,13 +13,15 @@ import java.util.List;
 
 /** The machines of a series, which wait for each other and pass files through the store. */
 final class Team {
-  private static final long POLL_MILLIS = 1_000;
+  private static final long POLL_MILLIS = 2_000;
+  private static final int PAUSES_A_LOOK = 5;
 
   private final Servers servers;
   private final String series;
   private final List<String> hosts;
   private final int place;
   private int meetings;
+  private int pauses;
 
   Team(Servers servers, String series, List<String> hosts, String me) {
     this.servers = servers;
@@ -48,15 +50,23 @@ final class Team {
     Store board = servers.server(0);
     String folder = "%s/meetings/%s-%s/".formatted(series, meetings++, occasion);
     board.put(folder + "%03d".formatted(place), ByteBuffer.wrap(text.getBytes(UTF_8)));
+    // The first comes last to a run's end, and listings meanwhile would slow one of its servers.
+    while (!board.has(folder + "000")) {
+      pause(board);
+    }
     List<Store.Listed> present = board.list(folder, "");
     for (; present.size() < size(); present = board.list(folder, "")) {
-      if (board.has(series + "/failure")) {
-        throw new IOException(new String(board.read(series + "/failure"), UTF_8));
-      }
-      Thread.sleep(POLL_MILLIS);
+      pause(board);
     }
     return Parallel.map(
         Thread::startVirtualThread, present, each -> new String(board.read(each.name()), UTF_8));
+  }
+
+  private void pause(Store board) throws IOException, InterruptedException {
+    if (++pauses % PAUSES_A_LOOK == 0 && board.has(series + "/failure")) {
+      throw new IOException(new String(board.read(series + "/failure"), UTF_8));
+    }
+    Thread.sleep(POLL_MILLIS);
   }
 
   /** Ends the others' waiting. */
