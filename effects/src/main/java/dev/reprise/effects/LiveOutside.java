@@ -33,6 +33,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   private final List<OutsideReadings.Tick> ticks = new ArrayList<>();
   private final List<OutsideReadings.Asked> asked = new ArrayList<>();
   private final List<OutsideReadings.Default> defaults = new ArrayList<>();
+  private final List<OutsideReadings.Stop> stops = new ArrayList<>();
   private final Map<String, Setting> noted = new HashMap<>();
   private final Set<String> everLate = new HashSet<>();
 
@@ -42,6 +43,10 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   private long firstClock = OutsideReadings.NO_CLOCK;
   private long clock;
   private long heldUntil;
+
+  /** Null unless the clock that leaves out stops can fall further behind within an attempt. */
+  private @Nullable RunningTime running;
+
   private long readingEvent;
   private long reads;
 
@@ -91,6 +96,32 @@ public final class LiveOutside extends Outside implements AutoCloseable {
       ticks.add(new OutsideReadings.Tick(readingEvent, read, now));
     }
     clock = now;
+    long stopped = running == null ? stoppedAtStart() : running.stoppedAt(now);
+    if (stopped > stopped()) {
+      stops.add(new OutsideReadings.Stop(now, stopped));
+    }
+  }
+
+  @Override
+  long stopped() {
+    if (running != null && firstClock == OutsideReadings.NO_CLOCK) {
+      readClock(0, false);
+    }
+    return stops.isEmpty() ? stoppedAtStart() : stops.getLast().stoppedMillis();
+  }
+
+  public void follow(RunningTime time) {
+    running = time;
+  }
+
+  /** The highest reading of the clock that any event has had. */
+  public long lastClock() {
+    return clock;
+  }
+
+  /** Has the clock say no less than it did on the task's last node. */
+  public void resumeFrom(long lastClock) {
+    clock = Math.max(clock, lastClock);
   }
 
   @Override
@@ -173,7 +204,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
         note(constant.name(), own, 0, 0);
       }
     });
-    return new OutsideReadings(firstClock, ticks, asked, defaults).encode();
+    return new OutsideReadings(firstClock, ticks, asked, defaults, stops).encode();
   }
 
   /** Ends a cause. */
@@ -183,6 +214,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     ticks.clear();
     asked.clear();
     defaults.clear();
+    stops.clear();
     noted.clear();
     forgetDefaultsRead();
     atHand = atHand.isEmpty() ? atHand : new HashMap<>();

@@ -90,10 +90,22 @@ public abstract class Outside {
     draws = null;
   }
 
-  /** {@link LogHeader#stoppedMillis} for the task that this thread runs, or else 0. */
+  /**
+   * {@link LogHeader#stoppedMillis} for the task that this thread runs, as of its last reading of
+   * the clock, or else 0.
+   */
   public static long stoppedMillis() {
     Outside outside = CURRENT.get();
-    return outside == null ? 0 : outside.stoppedMillis;
+    return outside == null ? 0 : outside.stopped();
+  }
+
+  /** It never falls below what the epoch began with. */
+  long stopped() {
+    return stoppedAtStart();
+  }
+
+  final long stoppedAtStart() {
+    return stoppedMillis;
   }
 
   /** Adds a listener for each random value and its origin. It must precede the first value. */

@@ -12,8 +12,10 @@ import dev.reprise.effects.OwnDefaults.Setting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,10 @@ public final class RecordedOutside extends Outside {
   private final Map<Place, Answer> answers = new HashMap<>();
   private final Map<String, Boolean> settersInTheCode = new HashMap<>();
   private final Map<String, OutsideReadings.Default> earlierDefaults = new HashMap<>();
+
+  /** By the clock's reading from which each holds. */
+  private final NavigableMap<Long, Long> stops = new TreeMap<>();
+
   private @Nullable Supply supplied;
   private Function<Question, @Nullable Answer> inPlaceOfFailures = _ -> null;
   private Set<String> withheld = Set.of();
@@ -101,6 +107,7 @@ public final class RecordedOutside extends Outside {
       OutsideReadings.Tick tick = readings.ticks().get(i);
       tickOfRead.put(new Read(tick.event(), tick.read()), i);
     }
+    learn(readings.stops());
     reads = 0;
     readsOfTick = 0;
     forgetDefaultsRead();
@@ -144,6 +151,35 @@ public final class RecordedOutside extends Outside {
       throw refuse("waited for the clock to pass " + clock, "did not");
     }
     return clock;
+  }
+
+  @Override
+  long stopped() {
+    return stoppedAt(clock);
+  }
+
+  /**
+   * Takes stops, in order. A log notes each at the first reading after it, so events that
+   * production did not have need those of causes that are still to be played.
+   */
+  public void learn(List<OutsideReadings.Stop> more) {
+    for (OutsideReadings.Stop stop : more) {
+      if (stop.stoppedMillis() > stoppedBy(stop.clock())) {
+        stops.put(stop.clock(), stop.stoppedMillis());
+      }
+    }
+  }
+
+  /** What {@link #stoppedMillis} was, or would have been, at a reading of the clock. */
+  public long stoppedAt(long millis) {
+    Map.Entry<Long, Long> next = stops.higherEntry(millis);
+    long least = next == null ? Long.MIN_VALUE : next.getValue() - (next.getKey() - millis);
+    return Math.max(stoppedBy(millis), least);
+  }
+
+  private long stoppedBy(long millis) {
+    Map.Entry<Long, Long> last = stops.floorEntry(millis);
+    return last == null ? stoppedAtStart() : last.getValue();
   }
 
   @Override

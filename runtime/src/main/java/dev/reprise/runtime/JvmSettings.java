@@ -18,11 +18,11 @@ import java.util.stream.Collectors;
 public final class JvmSettings {
   private JvmSettings() {}
 
-  static Map<String, String> of(Assignment assignment, int nodeToken) {
+  static Map<String, String> of(Assignment assignment, int nodeToken, long stoppedMillis) {
     Map<String, String> environment = withFolders(current(), assignment.submission());
     environment.put(LogHeader.CLASSES, Integer.toString(nodeToken));
-    if (assignment.stoppedMillis() != 0) {
-      environment.put(LogHeader.STOPPED, Long.toString(assignment.stoppedMillis()));
+    if (stoppedMillis != 0) {
+      environment.put(LogHeader.STOPPED, Long.toString(stoppedMillis));
     }
     return environment;
   }

@@ -391,8 +391,7 @@ final class KeyedRunner extends TaskRunner {
     long now = System.currentTimeMillis();
     int limit = Math.min(TIMERS_A_SLICE, rings.begin());
     LogEntry.DueKeys due =
-        index.take(
-            task, now, owner.assignment.stoppedMillis(), Math.toIntExact(limit + eventsSinceRing));
+        index.take(task, now, stoppedAt(now), Math.toIntExact(limit + eventsSinceRing));
     eventsSinceRing = 0;
     if (due == null) {
       return TimeUnit.MILLISECONDS.toNanos(index.nothingBefore() - now);
@@ -466,8 +465,10 @@ final class KeyedRunner extends TaskRunner {
 
   @Override
   @Nullable Long runningMillis() {
+    long now = System.currentTimeMillis();
     return task.mayHaveAlarms(owner.assignment.level())
-        ? System.currentTimeMillis() - owner.assignment.stoppedMillis()
+            || (owner.stateExpires && clockTimerIndex != null)
+        ? now - stoppedAt(now)
         : null;
   }
 

@@ -37,6 +37,13 @@ final class Linger {
         Math.min(spanMillis, Integer.MAX_VALUE) * 1_000_000 / LINGERS_A_SPAN, LONGEST_NANOS);
   }
 
+  /** Whether it has a script's operator whose state has a lifetime. */
+  static boolean stateExpires(Dataflow dataflow) {
+    return dataflow.stages().stream()
+        .flatMap(it -> clockTimersOf(it.logic()))
+        .anyMatch(Scripted.EXPIRY_TIMERS::equals);
+  }
+
   private static Stream<String> clockTimersOf(Logic logic) {
     return logic instanceof Logic.Processed<?, ?, ?, ?> process
         ? process.fields().stream()

@@ -59,6 +59,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   final EpochReports epochs;
   final NodeShuffles shuffles;
   final TaskMoves moves;
+  final Standstills standstills;
 
   /** Stands for this node in the attempt: its lowest task id, or more if it joined with none. */
   final int token;
@@ -68,6 +69,9 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   /** The pipeline's {@link Linger}, once a task has defined it. */
   volatile long lingerNanos;
+
+  /** Whether any state goes by the clock that {@link Standstills} stop, once a task has said. */
+  volatile boolean stateExpires;
 
   /** Only the watchdog uses it. */
   int ticksSinceClosed;
@@ -108,6 +112,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
         assignment.tasks().stream()
             .min(Integer::compare)
             .orElse(assignment.plan().tasks().size() + neighbours.seat());
+    this.standstills = new Standstills(assignment.stoppedMillis());
     this.moves = new TaskMoves(this, neighbours);
     long first = assignment.firstEpoch();
     this.shuffles =
@@ -385,6 +390,15 @@ final class RunningTasks implements LocalTasks, Recording.Load {
         Plan.Task task = runner.self;
         report(Report.Failed.swamped(injected, task.operator().name(), task.index()));
         return;
+      }
+    }
+  }
+
+  void checkForStandstills(long now) {
+    if (stateExpires && !closed) {
+      runners.forEach(runner -> runner.lookForStandstill(now));
+      if (standstills.takeNews()) {
+        moves.tellStopped(standstills.stoppedMillis());
       }
     }
   }

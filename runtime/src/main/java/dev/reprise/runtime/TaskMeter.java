@@ -85,6 +85,11 @@ final class TaskMeter {
     return spent(Activity.BUSY, now);
   }
 
+  /** A number that changes with each step, and with each wait within one. */
+  synchronized long lastChange() {
+    return since;
+  }
+
   synchronized OwnTime.Totals totals(long coreNanos, long now) {
     return new OwnTime.Totals(
         now, coreNanos, spent(Activity.BUSY, now), spent(Activity.BACK_PRESSURED, now));

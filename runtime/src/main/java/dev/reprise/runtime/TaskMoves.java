@@ -178,6 +178,26 @@ final class TaskMoves implements Peer {
     return commits.containsKey(firstEpoch - 1);
   }
 
+  /** Whether a task that is moving here has left its last node. */
+  synchronized boolean hasHandover(int task) {
+    CompletableFuture<Handover> handover = handovers.get(task);
+    return handover != null && handover.isDone();
+  }
+
+  /** Tells the nodes that have tasks, or are getting some, how far the clock is behind. */
+  synchronized void tellStopped(long millis) {
+    Set<Integer> seats = new HashSet<>();
+    for (long epoch = committedMove < lastMove ? lastMove : lastMove + 1;
+        epoch <= lastMove + 1;
+        epoch++) {
+      if (!tasksIn(epoch).isEmpty()) {
+        seats.addAll(placing.at(epoch).seats);
+        seats.addAll(placing.newest().seats);
+      }
+    }
+    seats.forEach(seat -> in(seat).stopped(millis));
+  }
+
   /** Sends a task on its way, once it has closed here. */
   void send(Plan.Task task, Handover handover) {
     nodeOf(task.id(), handover.barrier().epoch() + 1).handOver(task.id(), handover);
@@ -227,5 +247,10 @@ final class TaskMoves implements Peer {
   @Override
   public void note(SourceNote note) {
     sources.take(note);
+  }
+
+  @Override
+  public void stopped(long millis) {
+    owner.standstills.hear(millis);
   }
 }

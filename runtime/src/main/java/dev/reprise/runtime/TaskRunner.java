@@ -10,6 +10,7 @@ import dev.reprise.capture.recorder.LogWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.effects.OwnThreads;
+import dev.reprise.effects.RunningTime;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.IgnoredFields;
 import dev.reprise.engine.graph.PipelineChoice;
@@ -102,6 +103,13 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private volatile @Nullable Outlet awaitedOutlet;
 
   private volatile boolean parked;
+  private volatile boolean handedOver;
+  private final Standstills.Watch standstill;
+
+  /** Null unless the pipeline's state expires. */
+  private @Nullable RunningTime runningTime;
+
+  private long stoppedAtEpochStart;
 
   /** When the task last ran out of work and then found more, or {@link #IDLE}. */
   private volatile long busySince = IDLE;
@@ -159,6 +167,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     this.self = self;
     this.firstEpoch = firstEpoch;
     this.epoch = firstEpoch;
+    this.standstill = owner.standstills.watch(System.nanoTime());
+    this.stoppedAtEpochStart = owner.assignment.stoppedMillis();
     this.ownTime = new OwnTime(meter.totals(owner.worker.coreNanos.getAsLong(), System.nanoTime()));
     this.awaitedOutset = outset.thenApply(this::meterFrom);
     this.thread =
@@ -270,6 +280,50 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return stack.length > 0 && stack[0].isNativeMethod();
   }
 
+  /** The watchdog calls it, and so does the task as its absence ends. */
+  final void lookForStandstill(long now) {
+    if (!opened.isDone()) {
+      if (owner.barriersBefore(firstEpoch) == 0 || owner.moves.hasHandover(self.id())) {
+        standstill.absent(now);
+      } else {
+        standstill.present(0, () -> false, now);
+      }
+    } else if (departure == null) {
+      standstill.present(meter.lastChange() + task.outbox().events(), this::codeBlocks, now);
+    } else if (!handedOver) {
+      standstill.absent(now);
+    }
+  }
+
+  /** How far the clock that leaves out stops is behind a wall clock that says this. */
+  final long stoppedAt(long wallMillis) {
+    return runningTime == null
+        ? owner.assignment.stoppedMillis()
+        : runningTime.stoppedAt(wallMillis);
+  }
+
+  private void resumeClocks(Handover.@Nullable Clock moved) {
+    if (moved != null) {
+      taskEffects.outside.resumeFrom(moved.millis());
+    }
+    if (owner.stateExpires) {
+      lookForStandstill(System.nanoTime());
+      Standstills node = owner.standstills;
+      runningTime =
+          moved == null
+              ? new RunningTime(0, node.stoppedMillis(), node::stoppedMillis)
+              : new RunningTime(moved.millis(), moved.stoppedMillis(), node::stoppedMillis);
+      taskEffects.outside.follow(runningTime);
+    }
+  }
+
+  private Handover.@Nullable Clock clocks() {
+    long now = Math.max(taskEffects.outside.lastClock(), System.currentTimeMillis());
+    return Gate.STANDSTILLS.isOpenAt(owner.assignment.level())
+        ? new Handover.Clock(now, stoppedAt(now))
+        : null;
+  }
+
   /** Tells those who may be waiting for it what share of its time is its {@link OwnTime}. */
   void tellOwnShare(double share) {}
 
@@ -327,6 +381,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       Departure leaving = runHere();
       if (leaving != null) {
         meter.begin(TaskMeter.Activity.IDLE, System.nanoTime());
+        if (owner.stateExpires) {
+          lookForStandstill(System.nanoTime());
+          owner.moves.tellStopped(owner.standstills.stoppedMillis());
+        }
+        handedOver = true;
         owner.moves.send(self, leaving.handover);
         await(leaving.snapshot);
       }
@@ -346,10 +405,13 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       IgnoredFields.refuseUnlessAllowed(
           dataflow.stage(self.operator().name()), owner.assignment.submission().parameters());
       owner.lingerNanos = Linger.nanos(owner.assignment.submission(), dataflow);
+      owner.stateExpires =
+          Gate.STANDSTILLS.isOpenAt(owner.assignment.level()) && Linger.stateExpires(dataflow);
       await(awaitedOutset);
       restore(awaitedOutset.join());
       task = open(dataflow);
       shipper = new Shipper(this, task, dataflow);
+      resumeClocks(outset.handover() == null ? null : outset.handover().clock());
       beginEpoch();
       opened.complete(null);
       loop();
@@ -570,6 +632,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     var recording = owner.epochs.begin(epoch, captured);
     Plan.Operator operator = self.operator();
     taskEffects.origin = Origin.fresh();
+    stoppedAtEpochStart = stoppedAt(System.currentTimeMillis());
     LogHeader header = header();
     taskEffects.outside.begin(header);
     if (captured.contains(operator.name())) {
@@ -689,6 +752,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
               task.emittedWatermark(),
               readingOrder.highest(),
               tally(),
+              clocks(),
               shipper.leave(),
               keyedHandover(),
               sourceHandover());
@@ -730,7 +794,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   final LogHeader header(long watermark, long emittedWatermark, List<Position> positions) {
     Assignment assignment = owner.assignment;
-    Map<String, String> environment = JvmSettings.of(assignment, owner.token);
+    Map<String, String> environment = JvmSettings.of(assignment, owner.token, stoppedAtEpochStart);
     if (outset.handover() != null) {
       environment.put(LogHeader.MOVED_IN, Long.toString(firstEpoch));
     }

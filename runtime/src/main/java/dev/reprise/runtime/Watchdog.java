@@ -86,6 +86,7 @@ final class Watchdog {
     CoreClock.wind();
     for (RunningTasks tasks : running) {
       tasks.checkForSwamping(System.nanoTime());
+      tasks.checkForStandstills(System.nanoTime());
       int ticks = tasks.closed() ? ++tasks.ticksSinceClosed : 0;
       if (ticks > GRACE_TICKS && ticks <= STOPPING_TICKS) {
         stop(tasks);

@@ -89,6 +89,11 @@ final class SlowWire implements Peer {
   }
 
   @Override
+  public void stopped(long millis) {
+    add(node -> node.stopped(millis));
+  }
+
+  @Override
   public void note(SourceNote note) {
     add(node -> {
       if (!loses.test(note)) {

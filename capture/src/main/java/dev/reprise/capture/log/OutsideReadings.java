@@ -19,6 +19,7 @@ import java.util.NavigableSet;
  * item     = 0 | event | read | clock, less the first: zigzag
  *          | 1 + outcome | event | order | millis | lookup | question | answer
  *          | 4 | event | read | kind | value | setter
+ *          | 5 | clock, less the first | stopped: zigzag
  * </pre>
  *
  * Numbers are varints, and the last three fields of those two each follow their length.
@@ -26,17 +27,17 @@ import java.util.NavigableSet;
  * @param clock what the clock says until the first tick, or {@link #NO_CLOCK}
  */
 public record OutsideReadings(
-    long clock, List<Tick> ticks, List<Asked> asked, List<Default> defaults) {
+    long clock, List<Tick> ticks, List<Asked> asked, List<Default> defaults, List<Stop> stops) {
   public static final long NO_CLOCK = Long.MIN_VALUE;
-  public static final OutsideReadings NONE =
-      new OutsideReadings(NO_CLOCK, List.of(), List.of(), List.of());
+  public static final OutsideReadings NONE = new OutsideReadings(NO_CLOCK, List.of(), List.of());
 
   private static final int TICK = 0;
   private static final int DEFAULT = 4;
+  private static final int STOP = 5;
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
   public OutsideReadings(long clock, List<Tick> ticks, List<Asked> asked) {
-    this(clock, ticks, asked, List.of());
+    this(clock, ticks, asked, List.of(), List.of());
   }
 
   /**
@@ -51,6 +52,12 @@ public record OutsideReadings(
    * that goes on with a class's name says what that class's static initializer read.
    */
   public record Default(long event, long read, String kind, String value, String setter) {}
+
+  /**
+   * From this reading of the clock on, the one that leaves out stops is further behind than the
+   * log's header says. Logs have these from feature level 8.
+   */
+  public record Stop(long clock, long stoppedMillis) {}
 
   /** A lookup's name, and what it was asked as a line of JSON. */
   public record Question(String lookup, Bytes json) {
@@ -92,7 +99,11 @@ public record OutsideReadings(
       }
     }
     return new OutsideReadings(
-        clock, kept, asked.stream().filter(it -> events.contains(it.event)).toList(), defaults);
+        clock,
+        kept,
+        asked.stream().filter(it -> events.contains(it.event)).toList(),
+        defaults,
+        stops);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -125,6 +136,11 @@ public record OutsideReadings(
         write(Bytes.of(text.getBytes(UTF_8)), out);
       }
     }
+    for (Stop stop : stops) {
+      out.writeByte(STOP);
+      out.writeVarint(stop.clock - clock);
+      out.writeZigzag(stop.stoppedMillis);
+    }
     return Bytes.of(out);
   }
 
@@ -135,9 +151,17 @@ public record OutsideReadings(
     var in = new ByteReader().reset(bytes.array(), bytes.from(), bytes.to());
     var all =
         new OutsideReadings(
-            in.readVarint(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            in.readVarint(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     while (in.remaining() > 0) {
       int kind = in.readByte();
+      if (kind == STOP) {
+        all.stops.add(new Stop(all.clock + in.readVarint(), in.readZigzag()));
+        continue;
+      }
       long event = in.readVarint();
       if (kind == TICK) {
         all.ticks.add(new Tick(event, in.readVarint(), all.clock + in.readZigzag()));

@@ -427,8 +427,7 @@ final class Attempt {
     CodeFile file = version.submission().file();
     return file != null
         && file.isScript()
-        && (freezes.spoil(context.env.wallMillis(), context.now(), openEpoch, history.lastEpoch())
-            || mover.absenceAfter(history.lastEpoch()) >= Freezes.LEAST_MILLIS)
+        && freezes.spoil(context.env.wallMillis(), context.now(), openEpoch, history.lastEpoch())
         && Stream.concat(history.snapshots().stream(), checkpoints.snapshots())
             .anyMatch(it -> RunningClock.countsFor(it, level));
   }
@@ -487,9 +486,7 @@ final class Attempt {
     } else if (!history.mayCommit(number)) {
       close(Outcome.ended("it was upgraded"));
     } else if (agedIdly(history)) {
-      close(
-          Outcome.ended(
-              "its leader was frozen or a move was slow, and that time must not age its state"));
+      close(Outcome.ended("its leader was frozen, and that time must not age its state"));
     } else if (history.stopped() && (phase == Phase.DEPLOYING || context.now() >= stopBy)) {
       close(Outcome.ended(STOPPED));
     } else if (context.now() - rescaleFreeAt >= STOP_MILLIS) {

@@ -7,7 +7,7 @@ package dev.reprise.cluster.leader;
  */
 final class Freezes {
   /** A shorter one is not worth a restart, and counts as running time. */
-  static final long LEAST_MILLIS = 3_000;
+  private static final long LEAST_MILLIS = 3_000;
 
   private final long firstEpoch;
   private final long epochMillis;

@@ -52,11 +52,6 @@ final class TaskMover {
 
   private long grantedEpoch;
 
-  /** When that barrier was sent, and when the last task that it moved was open again. */
-  private long leftAt;
-
-  private long openAt;
-
   /** No node that has left had a task after this epoch. */
   private long lastDeparture;
 
@@ -85,13 +80,6 @@ final class TaskMover {
 
   boolean isMoving() {
     return granted != null || !takeOvers.isEmpty();
-  }
-
-  /** For how long, so far, a task that moved at an epoch's barrier has run on no node. */
-  long absenceAfter(long epoch) {
-    return epoch != grantedEpoch
-        ? 0
-        : (isMoving() ? context.env.monotonicMillis() : openAt) - leftAt;
   }
 
   boolean hasWish() {
@@ -139,7 +127,6 @@ final class TaskMover {
     wish = null;
     granted = due;
     grantedEpoch = barrier.epoch();
-    leftAt = context.env.monotonicMillis();
     LOG.info(
         "Epoch {} of {} moves tasks, which then run on {}: {}",
         grantedEpoch,
@@ -188,8 +175,8 @@ final class TaskMover {
 
   /** Takes a report from the crew. */
   void reported(Member from, Report report) {
-    if (report instanceof Report.TookOver && takeOvers.remove(from) != null) {
-      openAt = context.env.monotonicMillis();
+    if (report instanceof Report.TookOver) {
+      takeOvers.remove(from);
     }
   }
 

@@ -26,7 +26,8 @@ class RunningClockTest {
       var words = new FollowedWords(cluster, cluster.jar(code), 100, 1_000_000);
       cluster.client.submit(words.job("words", 2));
       eventually(() -> cluster.output("words").size() == words.records());
-      assertThat(stopped(cluster, "words")).isZero();
+      long opening = stopped(cluster, "words");
+      assertThat(opening).isBetween(0L, System.currentTimeMillis() - begun);
 
       cluster.stop(cluster.nodes.getFirst().member().address());
       Thread.sleep(DOWN_MILLIS);
@@ -34,7 +35,7 @@ class RunningClockTest {
       words.append();
       eventually(() -> cluster.output("words").size() == words.records());
       long first = stopped(cluster, "words");
-      assertThat(first).isBetween(DOWN_MILLIS, System.currentTimeMillis() - begun);
+      assertThat(first).isBetween(opening + DOWN_MILLIS, System.currentTimeMillis() - begun);
 
       cluster.client.cancel("words");
       Thread.sleep(DOWN_MILLIS);

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.fixtures.KnownBug;
 import dev.reprise.protocol.Request;
-import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.Retention;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,20 +34,6 @@ class OpenBugsTest {
     drain(rig.leader("p"));
 
     KnownBug.breaks(() -> assertThat(ledger.history().attempt()).isEqualTo(attempt));
-  }
-
-  @Test
-  void aSlowMoveRestartsAScriptWhoseStateExpires() {
-    world.clockTimers = true;
-    var plain = World.submission("p", 3, Rig.ENDLESS, 2_000, World.OPERATORS, Retention.DEFAULT);
-    var script = plain.submission().withFile(new CodeFile("p.sql", "digest"));
-    rig.status(new Request.Submit(plain.id(), script, plain.plan()));
-    rig.time.run(10_000);
-    world.nodes.forEach(node -> node.barrierDelayMillis = 4_000);
-
-    drain(world.node(world.ledger("p").history().nodes().getLast()));
-
-    KnownBug.breaks(() -> assertThat(world.ledger("p").history().attempt()).isOne());
   }
 
   @Test

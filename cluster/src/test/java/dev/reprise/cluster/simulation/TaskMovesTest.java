@@ -536,13 +536,13 @@ class TaskMovesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "p.sql, true, 12000, 2",
-    "p.sql, true, 1000, 1",
-    "p.sql, false, 12000, 1",
-    "p.jar, true, 12000, 1"
+    "p.sql, true, 12000",
+    "p.sql, true, 1000",
+    "p.sql, false, 12000",
+    "p.jar, true, 12000"
   })
-  void aScriptsStateDoesNotAgeWhileATaskIsLongAway(
-      String file, boolean expires, long stallMillis, long attempt) {
+  void aSlowMoveRestartsNothingAndCommitsTheTimeOfItsBarrier(
+      String file, boolean expires, long stallMillis) {
     var rig = new Rig(1, 4);
     rig.world.clockTimers = expires;
     Request.Submit plain =
@@ -568,7 +568,7 @@ class TaskMovesTest {
     History moved = ledger.history();
     rig.timeUntil(() -> ledger.history().lastEpoch() > moved.lastEpoch());
 
-    assertThat(ledger.history().committedAttempt()).isEqualTo(attempt);
+    assertThat(ledger.history().committedAttempt()).isOne();
     assertThat(ledger.history().nodes()).doesNotContain(drained);
     assertThat(moved.snapshots().stream().map(TaskSnapshot::runningMillis).filter(Objects::nonNull))
         .as("the next attempt's clock starts from the barrier")

@@ -27,6 +27,9 @@ final class ClockVisits {
   /** One step, and the times of its first and last timer. */
   private record Visit(long event, long clock, long first, long last) {}
 
+  /** When the clock that leaves out stops fell further behind. */
+  final List<OutsideReadings.Stop> stops = new ArrayList<>();
+
   private final List<Visit> visits = new ArrayList<>();
 
   /** For each visit, the earliest timer of it and of all that follow. */
@@ -38,6 +41,9 @@ final class ClockVisits {
   ClockVisits(Capture capture, Plan.@Nullable Task task) throws IOException {
     StepReader log = task == null ? null : new StepReader(capture, task);
     for (Frame frame; log != null && (frame = log.next()) != null; ) {
+      if (frame instanceof Step step) {
+        stops.addAll(OutsideReadings.decode(step.result().readings()).stops());
+      }
       if (frame instanceof Step step && step.cause() instanceof LogEntry.DueKeys due) {
         var times = new LongSummaryStatistics();
         for (var keys = new ItemCursor(due.keys(), false); keys.hasNext(); ) {

@@ -166,6 +166,10 @@ final class KeyedRun extends TaskRun {
     nextEvent = 0;
     capture = run.capture();
     clockVisits = null;
+    if (clockTimers != null && task().alarms() != null) {
+      clockVisits = new ClockVisits(capture, recorded);
+      player().learn(clockVisits.stops);
+    }
     recordedTimers = null;
     scheduler().beginEpoch(run.traffic(), departures().clock);
     beginUnplaced();
@@ -525,7 +529,7 @@ final class KeyedRun extends TaskRun {
       clockVisits = new ClockVisits(requireNonNull(capture), recorded);
     }
     long upTo = clockVisits.firedUpTo(nextEvent, clock);
-    long stopped = player().opening.header().stoppedMillis();
+    long stopped = player().stoppedAt(upTo);
     for (LogEntry.DueKeys due; (due = clockTimers.take(task(), upTo, stopped, 1)) != null; ) {
       // Its turn comes up to a second late. With that clock, a series would lose as much each time.
       Records timer = Event.first(due.keys());
@@ -690,8 +694,8 @@ final class KeyedRun extends TaskRun {
     long watermark =
         held.isEmpty() ? task().recordedWatermark() : requireNonNull(production).watermark();
     LogHeader header = player().opening.header();
-    var clock = new RunningClock(header.stoppedMillis());
     long commitMillis = last.epoch().commitMillis();
+    var clock = new RunningClock(player().stoppedAt(commitMillis));
     boolean hasAlarms = task().mayHaveAlarms(header.recordedRules());
     CompletableFuture<List<Run>> runs = state().snapshot(epoch());
     return (clockTimers == null ? runs : clockTimers.snapshot(epoch(), runs))

@@ -354,7 +354,8 @@ public record Pseudonymiser(
               new OutsideReadings.Answer(
                   answer.outcome(), text(answer.body()), answer.order(), answer.millis())));
     }
-    return new OutsideReadings(readings.clock(), readings.ticks(), asked, readings.defaults());
+    return new OutsideReadings(
+        readings.clock(), readings.ticks(), asked, readings.defaults(), readings.stops());
   }
 
   private Bytes keyOrHeader(Bytes bytes) {

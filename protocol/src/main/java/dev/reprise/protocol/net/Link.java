@@ -322,7 +322,7 @@ final class Link {
     }
   }
 
-  private record OfAMove(Consumer<Peer> frame) implements Frame {
+  private record Word(Consumer<Peer> frame) implements Frame {
     @Override
     public int bytes() {
       return 0;
@@ -387,13 +387,13 @@ final class Link {
 
     @Override
     public void handOver(int task, Handover handover) {
-      add(new OfAMove(packet -> packet.handOver(task, handover)));
+      add(new Word(packet -> packet.handOver(task, handover)));
       flushSoon();
     }
 
     @Override
     public void note(SourceNote note) {
-      add(new OfAMove(packet -> packet.note(note)));
+      add(new Word(packet -> packet.note(note)));
       flushSoon();
     }
 
@@ -403,6 +403,11 @@ final class Link {
         add(new Hurry());
         Link.this.hurry();
       }
+    }
+
+    @Override
+    public void stopped(long millis) {
+      add(new Word(packet -> packet.stopped(millis)));
     }
 
     private void add(Frame frame) {

@@ -135,6 +135,12 @@ final class PacketWriter implements Peer {
     writePayload(Bytes.of(Json.bytes(note)));
   }
 
+  @Override
+  public void stopped(long millis) {
+    headers.writeByte(PacketFormat.STOPPED);
+    headers.writeZigzag(millis);
+  }
+
   boolean isEmpty() {
     return headers.size() == 0;
   }

@@ -253,6 +253,16 @@ public final class Player {
         : play(new Step(number, 0, List.of(), timer, none, List.of()));
   }
 
+  /** As {@link RecordedOutside#learn}. */
+  public void learn(List<OutsideReadings.Stop> stops) {
+    outside.learn(stops);
+  }
+
+  /** As {@link RecordedOutside#stoppedAt}. */
+  public long stoppedAt(long millis) {
+    return outside.stoppedAt(millis);
+  }
+
   /** As {@link RecordedOutside#setClock}. */
   public void setClock(long millis) {
     outside.setClock(millis);

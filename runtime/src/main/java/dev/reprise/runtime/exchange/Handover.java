@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param barrier the one at which it left
  * @param readingPosition the highest that it has had, which its timers' results take
+ * @param clock null below feature level 8
  * @param outlets in the order of its routes
  * @param keyed null for a source
  * @param source null for a keyed task
@@ -24,11 +25,19 @@ public record Handover(
     long emittedWatermark,
     long readingPosition,
     Tally tally,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Clock clock,
     List<Outlet.Said> outlets,
     @Nullable OfKeyed keyed,
     @Nullable OfSource source) {
   /** What it has counted in the attempt, for its gauge. */
   public record Tally(long events, long remakes, UserMetrics.Values own) {}
+
+  /**
+   * Its clocks, neither of which may fall.
+   *
+   * @param stoppedMillis how far the one that leaves out stops was behind at {@code millis}
+   */
+  public record Clock(long millis, long stoppedMillis) {}
 
   /** What a keyed task has heard, and whether it stamps its results. */
   public record OfKeyed(Inbox.Heard heard, boolean stamping) {}

@@ -41,6 +41,9 @@ public interface Peer {
 
         @Override
         public void note(SourceNote note) {}
+
+        @Override
+        public void stopped(long millis) {}
       };
 
   /** Queues a batch for a channel of a task. Credit bounds what is queued. */
@@ -65,6 +68,11 @@ public interface Peer {
   /** Gives the node what a task that is moving there knows beyond its snapshot. */
   default void handOver(int task, Handover handover) {
     throw new UnsupportedOperationException("no task can move here");
+  }
+
+  /** Says that the clock which leaves out stops is at least so far behind the wall clock. */
+  default void stopped(long millis) {
+    throw new UnsupportedOperationException("no state expires here");
   }
 
   /** Tells the node how far a source's move has got. */

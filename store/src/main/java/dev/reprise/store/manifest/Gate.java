@@ -51,6 +51,8 @@ public enum Gate {
   STORED_LAG(7),
   /** Snapshots have the time of the {@link RunningClock}. Before, that is the wall clock. */
   RUNNING_CLOCK(7),
+  /** That clock stands while any task can't run, and a task's clock moves with it. */
+  STANDSTILLS(8),
   /** Tasks send and stage reading positions. */
   READING_POSITIONS(7),
   /** They do so too for a script's output that has keys and only appends. */

@@ -7,7 +7,8 @@ import java.util.Objects;
  * The clock by which a script's state expires. It runs only while the pipeline does, so each
  * attempt carries on from the time of the snapshots that it starts from, however old those are.
  *
- * @param stoppedMillis how far it is behind the wall clock, throughout one attempt
+ * @param stoppedMillis how far it is behind the wall clock as an attempt starts. It falls further
+ *     behind while any task can't run
  */
 public record RunningClock(long stoppedMillis) {
   /** The clock of an attempt that starts now. */
@@ -35,10 +36,11 @@ public record RunningClock(long stoppedMillis) {
         && (snapshot.runningMillis() != null || snapshot.runs().stream().anyMatch(Run::alarms));
   }
 
-  /** Notes the time of a snapshot's barrier in it, if it needs one. */
+  /** Notes the time of a snapshot's barrier in it, unless its task knows an earlier one. */
   public TaskSnapshot noteIn(TaskSnapshot snapshot, long wallMillis, int level) {
+    long own = Objects.requireNonNullElse(snapshot.runningMillis(), Long.MAX_VALUE);
     return countsFor(snapshot, level)
-        ? snapshot.withRunningMillis(wallMillis - stoppedMillis)
+        ? snapshot.withRunningMillis(Math.min(own, wallMillis - stoppedMillis))
         : snapshot;
   }
 }
