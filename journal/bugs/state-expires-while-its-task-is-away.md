@@ -4,7 +4,7 @@
 
 **Cause.** A moved task does nothing until its epoch commits, while the clock of expiry runs on. The same mistake was in every commit: it noted the time of the commit in the snapshots, so a stall of the store before a `stop` or a crash aged the state, though the rows of that time were rolled back or never read.
 
-**Fix.** A snapshot has the time of its barrier. If a task of a script with a lifetime is away for 3 s, the move's epoch still commits, and the attempt ends before the next one can.
+**Fix,** of which [the restart has since gone](state-expires-while-a-task-waits-for-the-store.md). A snapshot has the time of its barrier. If a task of a script with a lifetime is away for 3 s, the move's epoch still commits, and the attempt ends before the next one can.
 Ending it at once would have undone the move, so a drain on a slow store would never have finished.
 To spare the restart, every task would have to wait at the move's barrier, and take a new offset of the clock from the commit. That stops the whole pipeline at each move, and changes the logs' headers within an attempt, so we did not build it.
 

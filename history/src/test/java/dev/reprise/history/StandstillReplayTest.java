@@ -62,7 +62,7 @@ class StandstillReplayTest {
   void itStandsBehindATaskThatIsAwayOnAnotherNode(@TempDir Path dir) throws Exception {
     try (var run = new Recording(dir, 1, Clocks.class).moving(1)) {
       run.start(1, Set.of("in", "first", "second")).moves().choice = UnaryOperator.identity();
-      long before = stoppedInNextEpoch(run);
+      stoppedInNextEpoch(run);
       run.moves().choice = _ -> List.of(0, 2, 0);
       run.moves().beforeTakeOver =
           () -> {
@@ -75,7 +75,7 @@ class StandstillReplayTest {
       run.moves().beforeTakeOver = () -> {};
       long moved = run.history.lastEpoch() + 1;
 
-      run.await().until("all of it", () -> stoppedInNextEpoch(run) >= before + AWAY_MILLIS);
+      run.await().until("all of it", () -> stoppedInNextEpoch(run) >= AWAY_MILLIS);
       run.stop();
 
       long last = run.history.lastEpoch();

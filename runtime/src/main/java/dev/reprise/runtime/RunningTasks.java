@@ -397,9 +397,13 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   void checkForStandstills(long now) {
     if (stateExpires && !closed) {
       runners.forEach(runner -> runner.lookForStandstill(now));
-      if (standstills.takeNews()) {
-        moves.tellStopped(standstills.stoppedMillis());
-      }
+      tellOfStandstills();
+    }
+  }
+
+  void tellOfStandstills() {
+    if (standstills.takeNews()) {
+      moves.tellStopped(standstills.stoppedMillis());
     }
   }
 

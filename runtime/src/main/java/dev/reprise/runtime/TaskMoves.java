@@ -241,6 +241,10 @@ final class TaskMoves implements Peer {
   @Override
   public void handOver(int task, Handover handover) {
     learn(handover.barrier());
+    // Its old node has counted its absence up to here, and has just said so.
+    owner.runners().stream()
+        .filter(it -> it.self.id() == task && !it.opened.isDone())
+        .forEach(it -> it.lookForStandstill(System.nanoTime()));
     handoverOf(task).complete(handover);
   }
 

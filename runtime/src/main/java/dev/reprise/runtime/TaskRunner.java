@@ -308,6 +308,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     }
     if (owner.stateExpires) {
       lookForStandstill(System.nanoTime());
+      owner.tellOfStandstills();
       Standstills node = owner.standstills;
       runningTime =
           moved == null

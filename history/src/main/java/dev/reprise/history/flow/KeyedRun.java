@@ -166,7 +166,7 @@ final class KeyedRun extends TaskRun {
     nextEvent = 0;
     capture = run.capture();
     clockVisits = null;
-    if (clockTimers != null && task().alarms() != null) {
+    if (task().mayHaveAlarms(player().opening.header().recordedRules())) {
       clockVisits = new ClockVisits(capture, recorded);
       player().learn(clockVisits.stops);
     }
