@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,9 +60,9 @@ class StandstillReplayTest {
   @Test
   void itStandsBehindATaskThatIsAwayOnAnotherNode(@TempDir Path dir) throws Exception {
     try (var run = new Recording(dir, 1, Clocks.class).moving(1)) {
-      run.start(1, Set.of("in", "first", "second")).moves().choice = UnaryOperator.identity();
+      run.start(1, Set.of("in", "first", "second")).moves().choice = _ -> List.of(1, 0, 0);
       stoppedInNextEpoch(run);
-      run.moves().choice = _ -> List.of(0, 2, 0);
+      run.moves().choice = _ -> List.of(1, 1, 0);
       run.moves().beforeTakeOver =
           () -> {
             long until = System.nanoTime() + AWAY_MILLIS * 1_000_000;
