@@ -92,7 +92,7 @@ Each is one or two runs on an overloaded machine.
 
 - The machine had two to three times more work than cores for an hour. So few new tests ran ten times on busy cores, and some were written with their fixes and never seen to fail. Their bugs' files say so.
 - Most fixes landed without Error Prone or other modules' tests. The first whole run had eight failures of tests and one of NullAway.
-- `MovesTest.aPartitionsQuietTimeAddsUpOverItsMoves` hung once under load, and that is not explained.
+- `MovesTest.aPartitionsQuietTimeAddsUpOverItsMoves` hung once under load, and that is not explained. It later passed over 500 runs on two crowded cores, some of them stopped by signals, and a reading of its waits found no cause.
 - `CorrectionsTest.aFixFlowsThroughAJoinSessionsAndRescalesInTheRecordedOrder` failed in the last whole run, at its assertion of order; the values were right. On busy cores it then failed in 1 of 42 runs of 0.7.0 and in none of 42 of this code. The test is unchanged and can fail again. Its cause is not known, and it is a known issue.
 - `PlacementTest`'s bound on seatings [does not hold for every seed](bugs/output-age-is-zero-with-a-fixed-epoch.md).
 - The control of `upgraded-store-stays-open.sh` can't set itself up, since it raises a new cluster to level 7, and that is at 8. An independent tester agreed that the script is at fault.

@@ -279,5 +279,10 @@ class PacketTest {
     public void grant(int task, int route, int bytes, long consumerWatermark) {
       frames.add("grant %d %d %d %d".formatted(task, route, bytes, consumerWatermark));
     }
+
+    @Override
+    public void stopped(long millis) {
+      frames.add("stopped " + millis);
+    }
   }
 }
