@@ -98,6 +98,6 @@ class StandstillReplayTest {
   private static long stoppedInNextEpoch(Recording run) throws Exception {
     run.feed(List.of(new Payment(1, "ann", "", 0, 10))).commitAfter(3);
     String line = run.output(run.history.lastEpoch(), "second", 0);
-    return Long.parseLong(line.replace("\"", "").strip().split(" ")[1]);
+    return Long.parseLong(line.replace("\"", "").strip().split(" ", 2)[1]);
   }
 }
