@@ -109,12 +109,15 @@ public final class Weight {
     measuredFor += gauged ? millis : 0;
     // While its load is soaring, the average says little about where it would fit.
     steady = present <= 2 * load + SMALL_LOAD;
+    // Nor is it worth moving a share of one that is idle again, and waits to go back to one node.
+    steady &= context.now() >= spreadUntil || present >= SMALL_LOAD;
     considerWidth(nodes.size(), context.now());
   }
 
   private void considerWidth(int nodes, long now) {
     if (Boolean.TRUE.equals(together) && isLarge() && measuredFor > AVERAGE_MILLIS / 3) {
       together = false;
+      measuredFor = 0; // Its shares are about to be dealt afresh.
       spreadUntil = now + Context.backOff(FIRST_STAY_MILLIS, outgrown++, LONGEST_STAY_MILLIS);
     } else if (nodes > 1
         && isMeasured()

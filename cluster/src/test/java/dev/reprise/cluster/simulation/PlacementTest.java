@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where pipelines run, and what it costs to move them. */
@@ -125,9 +127,10 @@ class PlacementTest {
   }
 
   /** On a saturated node a task's wait for a core counts as load, and comes and goes. */
-  @Test
-  void aPipelineWhoseLoadSwingsDoesNotKeepMoving() {
-    rig = new Rig(1, 6);
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPipelineWhoseLoadSwingsDoesNotKeepMoving(int seed) {
+    rig = new Rig(seed, 6);
     submit(12, 4, 0.001);
     for (int swing = 0; swing < 20; swing++) {
       rig.world.loads.put("p1", 0.001);
@@ -183,6 +186,10 @@ class PlacementTest {
       assertThat(history(name).epochs())
           .allMatch(epoch -> epoch.commitMillis() - epoch.startMillis() < EPOCH_MILLIS + 500);
     }
+  }
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("seeds", 2));
   }
 
   private void submit(int count, int parallelism, double load) {
