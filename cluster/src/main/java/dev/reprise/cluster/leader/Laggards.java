@@ -27,6 +27,11 @@ final class Laggards {
   /** A speed or a load that is this near another may well be the same. */
   static final double NEAR = 0.8;
 
+  /** Among so many nodes, one of half the usual speed does too little to be worth any wait. */
+  private static final int MANY = 16;
+
+  private static final double SLOW_AMONG_MANY = 0.5;
+
   private final Map<Member, Double> lostSeconds = new HashMap<>();
 
   /** By id, the tasks that were slow beside quick ones, or on a node that was left. */
@@ -68,16 +73,14 @@ final class Laggards {
     for (int place = 0; place < paces.length; place++) {
       Member node = nodes.get(place);
       List<Integer> tasks = work.seating().tasksOf(node).stream().sorted().toList();
-      if (speeds.provesQuick(tasks)) {
-        tasks.stream().filter(task -> speeds.ofTask(task) < ProcessorShare.SLOW).forEach(dear::set);
-      }
+      speeds.aloneSlow(tasks).ifPresent(dear::set);
       List<Integer> witnesses = tasks.stream().filter(task -> !dear.get(task)).toList();
       Member spare = spare(work.plan(), tasks, team, homes);
       double gain = 0;
       if (paces[place] > NEAR * sorted[sorted.length - 1] && spare != null) {
         gain = 1 - speeds.ofTasks(witnesses) * Math.max(1, (double) node.cores() / spare.cores());
       } else if (paces[place] > NEAR * sorted[sorted.length - 1]
-          && speeds.withoutTheSlowest(witnesses) < ProcessorShare.SLOW) {
+          && speeds.withoutTheSlowest(witnesses) < (nodes.size() < MANY ? ProcessorShare.SLOW : SLOW_AMONG_MANY)) {
         gain = 1 - sorted[(sorted.length - 1) / 2] / paces[place];
       }
       double lost = lostSeconds.getOrDefault(node, 0.0) + (gain - (1 - NEAR)) * seconds;

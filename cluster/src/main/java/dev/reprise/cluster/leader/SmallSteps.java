@@ -151,7 +151,8 @@ final class SmallSteps {
     backlogged = (backlogged + (behind ? 1 : 0)) / 2;
     double stall = Math.max(0, commitSeconds - QUICK_MOVE_SECONDS);
     double keyedStall = KEYED_STALLS * stall;
-    Leave leave = laggards.next(expected, team, homes, backlogged > 0.5, keyedStall, seconds);
+    // The wait for a slow move to pay already shows whether a change lasts.
+    Leave leave = laggards.next(stall > 0 ? work : expected, team, homes, backlogged > 0.5, keyedStall, seconds);
     if (leave != null) {
       return leave;
     }
@@ -172,7 +173,8 @@ final class SmallSteps {
       var lighter = new LoadForecast(expected, team, WEIGHT_OF_WAITING * backlogged);
       List<Step> ofSources = new Round(work.plan(), lighter, team, homes).ofSources().takeAll();
       lostBySources += Math.max(0, 1 - lighter.pace() / pace) * seconds;
-      lostByKeyed += Math.max(0, (lighter.pace() - forecast.pace()) / pace) * seconds;
+      // A stall loses only what the pipeline would have done at its present pace.
+      lostByKeyed += Math.max(0, lighter.pace() / forecast.pace() - 1) * seconds;
       if (lostByKeyed < keyedStall && !(newcomer && ofSources.isEmpty())) {
         steps = newcomer || lostBySources >= stall ? ofSources : List.of();
       }

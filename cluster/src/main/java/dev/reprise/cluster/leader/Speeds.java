@@ -2,10 +2,13 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.leader.Workload.Rate;
 import dev.reprise.protocol.Member;
+import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.store.manifest.Plan;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Predicts what a task would cost on another node. A node's speed is the time that its tasks'
@@ -122,10 +125,16 @@ final class Speeds {
         : tasks.stream().mapToDouble(task -> all.plus(ofTask[task], -1).speed()).max().orElse(1);
   }
 
-  /** Whether those of a node's tasks that are not slow do enough work to speak for it. */
-  boolean provesQuick(List<Integer> tasks) {
-    List<Integer> quick = tasks.stream().filter(task -> ofTask(task) > Laggards.NEAR).toList();
-    return effort(quick).usual > 2 * PRIOR_CORES;
+  /** The one slow task of a node whose others are quick, and do enough work to speak for it. */
+  Optional<Integer> aloneSlow(List<Integer> tasks) {
+    Effort all = effort(tasks);
+    return tasks.stream()
+        .filter(task -> ofTask(task) < ProcessorShare.SLOW)
+        .filter(task -> {
+          Effort rest = all.plus(ofTask[task], -1);
+          return rest.speed() > Laggards.NEAR && rest.usual > 2 * PRIOR_CORES;
+        })
+        .max(Comparator.comparingDouble(task -> ofTask[task].taken));
   }
 
   private Effort effort(List<Integer> tasks) {

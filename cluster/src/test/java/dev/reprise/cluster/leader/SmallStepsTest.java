@@ -113,6 +113,18 @@ class SmallStepsTest {
     assertThat(cluster.seating.nodes()).doesNotContain(slow);
   }
 
+  @Test
+  void amongManyNodesWithSlowCommitsOneOfAQuarterOfTheSpeedIsLeftSoon() {
+    FluidCluster cluster = cluster(8, 32, 64, 2);
+    cluster.commitMillis = 3_000;
+    Member slow = cluster.team.getLast();
+    cluster.slow(slow, 0.25);
+
+    cluster.run(18);
+
+    assertThat(cluster.seating.nodes()).doesNotContain(slow);
+  }
+
   /** The task has a hot key, or else a key whose few events are dear. */
   @ParameterizedTest
   @CsvSource({"8,32,true", "8,32,false", "4,4,true", "4,4,false", "3,6,false", "2,2,false"})
