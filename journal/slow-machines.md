@@ -43,3 +43,16 @@ Spells of 2 to 4 s still cost more with moves than without. Both mends that we t
 | As it is | 3.3 | 10.2 | 37.2 |
 | Begin by believing a third of a change | 4.2 | 10.2 | 32.9 |
 | Count a change once four readings show it | 5.4 | 15.7 | 35.8 |
+
+## What 64 machines changed
+
+Each finding is from one run of parcel-eta's backlog, while the policy was being written.
+
+| Finding | Change |
+|---|---|
+| One keyed move, just after a commit of 23 s, stopped all nodes for 16 s. A moved task then read its state for 5 to 6 s. Moves of sources were nearly free. | A move is priced by the last commit or the one under way, and a keyed one at three times that. Until it pays, only sources move. |
+| Tasks moved at the first barrier, while code was compiled, and after the input had ended. | The first commit is taken to last 5 s, and nothing moves after the end. |
+| Every node took a checkup every 5 s, all through the backlog. | The rest between checkups grows to 18 s while many nodes are troubled. A bad disk or link is then found that much later. |
+| A node that took 4.6 times as long for an event set the pace for 40 s, and lost only its sources. | Nodes that wait spend more on each event, which hides most of such a gap. Among 16 nodes or more, one that sets the pace is left if it seems to have under two thirds of the usual speed. |
+
+In the model, that last change took the first minute with one of 64 nodes at 22% from 41 to 62% of the calm speed. It cost `lasting`, where a node in eight has half its speed, 5 points of 64.

@@ -27,10 +27,11 @@ final class Laggards {
   /** A speed or a load that is this near another may well be the same. */
   static final double NEAR = 0.8;
 
-  /** Among so many nodes, one of half the usual speed does too little to be worth any wait. */
+  /** Among so many nodes, a slow one does too little to be worth any wait. */
   private static final int MANY = 16;
 
-  private static final double SLOW_AMONG_MANY = 0.5;
+  /** Nodes that wait take longer for an event too, so a slow one is slower than it looks. */
+  private static final double SLOW_AMONG_MANY = 2 / 3.0;
 
   private final Map<Member, Double> lostSeconds = new HashMap<>();
 
@@ -86,8 +87,8 @@ final class Laggards {
       double lost = lostSeconds.getOrDefault(node, 0.0) + (gain - (1 - NEAR)) * seconds;
       lostSeconds.put(node, Math.max(0, lost));
       suspects |= gain > 1 - NEAR;
-      // The slower the pipeline is now, the less it loses by standing still.
-      if (lost >= BEARABLE_SECONDS + (1 - gain) * stallSeconds) {
+      // The slower the pipeline is now, the less state it has to move, and the less a stall loses.
+      if (lost >= BEARABLE_SECONDS + Math.pow(1 - gain, 2) * stallSeconds) {
         lostSeconds.clear();
         tasks.forEach(dear::set);
         return new SmallSteps.Leave(node, spare);
