@@ -114,14 +114,15 @@ class SmallStepsTest {
   }
 
   @Test
-  void amongManyNodesWithSlowCommitsOneOfAQuarterOfTheSpeedIsLeftSoon() {
+  void amongManyNodesWithSlowCommitsOneOfAQuarterOfTheSpeedIsLeftInOneMove() {
     FluidCluster cluster = cluster(8, 32, 64, 2);
     cluster.commitMillis = 3_000;
     Member slow = cluster.team.getLast();
     cluster.slow(slow, 0.25);
 
-    cluster.run(18);
+    cluster.run(25);
 
+    assertThat(cluster.moves).isOne();
     assertThat(cluster.seating.nodes()).doesNotContain(slow);
   }
 
