@@ -58,7 +58,8 @@ public record ProcessorShare(double awake, double got, String cores) {
         });
     long asked = inTurn.values().stream().mapToLong(nanos -> nanos).sum();
     double got = asked >= LEAST_CORES * (now - start) ? used / asked : 0;
-    // Code that blocks again and again also uses little of its time, but a busy thread then gets all.
+    // Code that blocks again and again also uses little of its time, but a busy thread then gets
+    // all.
     got = got < SLOW ? Math.max(got, spin()) : got;
     double ran = Math.clamp((double) awake / (now - start), LEAST_SHARE, 1);
     return new ProcessorShare(ran, Math.clamp(got, LEAST_SHARE, ran), allowedCores());

@@ -81,7 +81,8 @@ final class Laggards {
       if (paces[place] > NEAR * sorted[sorted.length - 1] && spare != null) {
         gain = 1 - speeds.ofTasks(witnesses) * Math.max(1, (double) node.cores() / spare.cores());
       } else if (paces[place] > NEAR * sorted[sorted.length - 1]
-          && speeds.withoutTheSlowest(witnesses) < (nodes.size() < MANY ? ProcessorShare.SLOW : SLOW_AMONG_MANY)) {
+          && speeds.withoutTheSlowest(witnesses)
+              < (nodes.size() < MANY ? ProcessorShare.SLOW : SLOW_AMONG_MANY)) {
         gain = 1 - sorted[(sorted.length - 1) / 2] / paces[place];
       }
       double lost = lostSeconds.getOrDefault(node, 0.0) + (gain - (1 - NEAR)) * seconds;

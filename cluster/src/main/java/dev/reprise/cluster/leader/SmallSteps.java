@@ -152,7 +152,9 @@ final class SmallSteps {
     double stall = Math.max(0, commitSeconds - QUICK_MOVE_SECONDS);
     double keyedStall = KEYED_STALLS * stall;
     // The wait for a slow move to pay already shows whether a change lasts.
-    Leave leave = laggards.next(stall > 0 ? work : expected, team, homes, backlogged > 0.5, keyedStall, seconds);
+    Leave leave =
+        laggards.next(
+            stall > 0 ? work : expected, team, homes, backlogged > 0.5, keyedStall, seconds);
     if (leave != null) {
       return leave;
     }
