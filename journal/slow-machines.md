@@ -56,3 +56,14 @@ Each finding is from one run of parcel-eta's backlog, while the policy was being
 | A node that took 4.6 times as long for an event set the pace for 40 s, and lost only its sources. | Nodes that wait spend more on each event, which hides most of such a gap. Among 16 nodes or more, one that sets the pace is left if it seems to have under two thirds of the usual speed. |
 
 In the model, that last change took the first minute with one of 64 nodes at 22% from 41 to 62% of the calm speed. It cost `lasting`, where a node in eight has half its speed, 5 points of 64.
+
+## Real nodes on one machine
+
+These are single runs with checked output, of builds from before the last changes. None has a run of 0.7.0 beside it, and none proves its target.
+
+| Run | Result | Target |
+|---|---|---|
+| `slow.py nodes=28 parallelism=64 idle=0`, on a host that withheld much of the time | Sick after 3.6 s, and one restart. It kept 71% from 15 s on, while its speed was still climbing to that of the end. | 85% from 20 s on |
+| The same with `idle=0.15 victim=leader`, on that host | It hardly flowed even before the fault. Sick after 21 s, one restart, and 40%. | The same |
+| `slow.py nodes=3 store_cores=1 parallelism=6 idle=0`, beside a test | Sick after 2.0 s, one restart, and 82% | The same |
+| `weather.py weather=0 slow=0.9 load=0.7 seconds=40 state_gb=3`, twice | Sick after 2 and 3 s, and moved with no restart. It waited 9.8 and 12.6 s at p99. The reading then included time before the fault, which is mended. | 10 s |
