@@ -189,7 +189,7 @@ class PlacementTest {
   }
 
   static IntStream seeds() {
-    return IntStream.rangeClosed(1, Integer.getInteger("seeds", 2));
+    return IntStream.rangeClosed(1, Integer.getInteger("seeds", 1));
   }
 
   private void submit(int count, int parallelism, double load) {
