@@ -222,7 +222,7 @@
         <version>3.6.1</version>
         <configuration>
           <!-- As on a node, an exception keeps its message however hot the code that throws it. -->
-          <argLine>-XX:-SplitIfBlocks --enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.math=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow -Xmx2g</argLine>
+          <argLine>-XX:-SplitIfBlocks --enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.math=ALL-UNNAMED --add-opens=java.base/java.util.function=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow -Xmx2g</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>${junit.parameters}</configurationParameters>

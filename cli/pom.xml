@@ -149,7 +149,7 @@
                     <Implementation-Version>${project.version}</Implementation-Version>
                     <Multi-Release>true</Multi-Release>
                     <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
-                    <Add-Opens>java.base/java.lang java.base/java.math</Add-Opens>
+                    <Add-Opens>java.base/java.lang java.base/java.math java.base/java.util.function</Add-Opens>
                   </manifestEntries>
                 </transformer>
               </transformers>

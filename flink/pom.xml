@@ -55,7 +55,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- Real Flink's Kryo needs these packages. -->
-          <argLine>-XX:-SplitIfBlocks --enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.math=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --add-opens=java.base/java.util=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow -Xmx2g</argLine>
+          <argLine>-XX:-SplitIfBlocks --enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.math=ALL-UNNAMED --add-opens=java.base/java.util.function=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --add-opens=java.base/java.util=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow -Xmx2g</argLine>
         </configuration>
         <executions>
           <!-- The same classes again, on the oldest Flink that they are for. -->

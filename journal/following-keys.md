@@ -6,9 +6,9 @@
 
 - A key that is the same expression over an input's fields on every branch is known as that expression. It passes whatever else a function does, so the fix of `parcel-eta` needs no option.
 - Any other is known by a digest of all the functions before it, with what they captured and all the code that they reach. It passes only if that is unchanged.
-- What can't be looked into equals nothing, so a gap in the analysis asks.
+- A static field of the pipeline's own counts by its value, if that is plain. An object of the JDK that can't be looked into counts by its class and the parameters.
 
-Aggregates and orders are compared in the same way. Samples still run, since they give a better reason and have the nodes' zone, but only the first 128 KiB where the code has settled the matter.
+Aggregates and orders are compared in the same way. Samples still run, since they give a better reason and have the nodes' zone, but a trial takes only the first 128 KiB where the code has settled the matter.
 A lambda does not tell which method it calls unless it is serializable, so the copy that is inspected has all of its lambdas made so.
 
 ## Options
@@ -34,4 +34,8 @@ A hosted function's records are never followed, so a fix of one asks for each op
 - In `try` and `repair`, a changed key that samples could show. They ask only if a table or an earlier operator hides it, since "cannot verify" for each fix of a parser would make them useless.
 - `TestPipeline.upgrade`, whose lambdas are not loaded from a jar.
 
-The analysis also trusts that no reflection sets a field, that no filter changes a record's list in place, and that `define` does not fill a static collection with other constants.
+The analysis also trusts that no reflection sets a field, and that no filter changes a record's list in place.
+
+## What the first tester found
+
+Seven bugs in a quarter of an hour, six of them worse than in 0.7.0. [Their story](bugs/following-keys-missed-and-refused.md) has the mends. The lesson is that a new check must not be allowed to shorten the old one.

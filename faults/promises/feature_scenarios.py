@@ -78,7 +78,7 @@ def flink(run):
             rescale(run, "main")
         elif deed == "upgrade":
             version = run.next_version()
-            run.struck("main", "Upgraded", "upgrade", "main", "--set", f"v={version}", "--keep-state", "totals", "--keep-state", "timing", "--json", does=deed, changes=True, version=version,
+            run.struck("main", "Upgraded", "upgrade", "main", "--set", f"v={version}", "--json", does=deed, changes=True, version=version,
                        check="COMMANDS", codes=[0, 4, -9])
         else:
             strike(run, "main", deed)

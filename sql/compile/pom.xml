@@ -73,7 +73,7 @@
                   <manifestEntries>
                     <Class-Path>reprise.jar</Class-Path>
                     <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
-                    <Add-Opens>java.base/java.lang java.base/java.math</Add-Opens>
+                    <Add-Opens>java.base/java.lang java.base/java.math java.base/java.util.function</Add-Opens>
                   </manifestEntries>
                 </transformer>
               </transformers>

@@ -383,8 +383,8 @@ public final class StateMeaningCheck {
     private final Set<String> compared = new HashSet<>();
 
     /**
-     * Whether the code has shown that both agree. The first records are still tried, since they run
-     * with a node's zone and locale.
+     * Whether the code has shown that both agree. Records are still tried, since they run with a
+     * node's zone and locale, and show what the code hides. A trial takes only the first.
      */
     private boolean settled;
 
@@ -419,7 +419,7 @@ public final class StateMeaningCheck {
         if (keys) {
           compareKeys(before, after);
         }
-        return !differed && !settled;
+        return !differed && !(settled && mendsTotals);
       } catch (DryRun.Untried e) {
         // Neither version need be able to read what a still older one captured.
         untried = plan.equals(newest) ? e.reason : null;

@@ -2,6 +2,8 @@ package dev.reprise.runtime.planning.origins;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
@@ -265,14 +267,33 @@ final class Bytecode {
     return ClassDesc.ofDescriptor(type.descriptorString());
   }
 
-  private static @Nullable SerializedLambda formOf(Object lambda) {
-    try {
-      var replace = lambda.getClass().getDeclaredMethod("writeReplace");
-      replace.setAccessible(true);
-      return (SerializedLambda) replace.invoke(lambda);
-    } catch (ReflectiveOperationException _) {
-      return null;
+  /** Null unless the object is a serializable lambda. Nothing that it holds is written. */
+  static @Nullable SerializedLambda formOf(Object lambda) {
+    List<SerializedLambda> forms = new ArrayList<>();
+    try (var out =
+        new ObjectOutputStream(OutputStream.nullOutputStream()) {
+          {
+            enableReplaceObject(true);
+          }
+
+          @Override
+          protected @Nullable Object replaceObject(Object replaced) {
+            if (replaced instanceof SerializedLambda form) {
+              forms.add(form);
+            }
+            return null;
+          }
+        }) {
+      out.writeObject(lambda);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+    return forms.isEmpty() ? null : forms.getFirst();
+  }
+
+  /** A lambda's class is named by its address, which only those outside the jars share. */
+  String nameOf(Class<?> type) {
+    return isInJar(type) ? type.getName().replaceFirst("/.*", "") : type.getName();
   }
 
   private static DirectMethodHandleDesc targetOf(SerializedLambda form) {

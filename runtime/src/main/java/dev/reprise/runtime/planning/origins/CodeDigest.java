@@ -25,6 +25,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -34,6 +35,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
@@ -41,27 +43,33 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A digest of some functions: the values that they hold, and all the jar's code that they can
- * reach. It leaves out lines and the names of lambdas. What it can't look into makes it equal no
- * other.
+ * reach. It leaves out lines and the names of lambdas. An object of the JDK that it can't look into
+ * counts by its class and the pipeline's parameters.
  */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class CodeDigest {
   /**
    * One version of a pipeline.
    *
-   * @param home the package of its definition, in and below which static fields may hold parameters
+   * @param home the start of its own classes' names, whose static fields {@code define} may fill
    * @param resources a digest of the jar's files other than classes
    */
   record Version(Bytecode code, String home, String parameters, String resources) {}
+
+  private static final Pattern IDENTITY = Pattern.compile("@\\p{XDigit}{4}");
 
   /** The names of the fields that the code may set outside a constructor. */
   final Set<String> written = new HashSet<>();
@@ -135,6 +143,7 @@ final class CodeDigest {
 
   static boolean isConstant(Object value) {
     return Bytecode.isJdks(value.getClass())
+        && !value.getClass().isHidden()
         && ValueOrigin.isConstant(Bytecode.describe(value.getClass()));
   }
 
@@ -194,20 +203,45 @@ final class CodeDigest {
   private void addJdks(Object value) {
     Class<?> type = value.getClass();
     write(type.getName());
-    if (!addElements(value) && type != Object.class && !isStateless(type)) {
+    if (type.isHidden()) {
+      addCaptured(value);
+    } else if (value instanceof Pattern it) {
+      write(it.flags() + " " + it);
+    } else if (!addElements(value) && type != Object.class) {
       String text = value.toString();
-      write(text.contains(type.getName() + "@") ? UUID.randomUUID() : text);
+      write(IDENTITY.matcher(text).find() ? version.parameters : text);
     }
   }
 
-  private static boolean isStateless(Class<?> lambda) {
-    return lambda.isHidden() && lambda.getDeclaredFields().length == 0;
+  /** The JDK's comparators are serializable, and its other functions are in a package that we open. */
+  private void addCaptured(Object lambda) {
+    if (Bytecode.formOf(lambda) instanceof SerializedLambda form) {
+      IntStream.range(0, form.getCapturedArgCount()).forEach(it -> value(form.getCapturedArg(it)));
+      return;
+    }
+    for (Field field : lambda.getClass().getDeclaredFields()) {
+      value(field.trySetAccessible() ? Bytecode.valueOf(field, lambda) : UUID.randomUUID());
+    }
+  }
+
+  /** A hash table's order may go by identities, so its plain keys are taken in their own. */
+  private static Stream<?> inSteadyOrder(Object whole, Collection<?> keys) {
+    boolean unordered = !(whole instanceof SequencedCollection || whole instanceof SequencedMap);
+    return unordered && keys.stream().allMatch(CodeDigest::isSimple)
+        ? keys.stream().sorted(Comparator.comparing(it -> it instanceof Enum<?> one ? one.name() : "" + it))
+        : keys.stream();
+  }
+
+  private static boolean isSimple(@Nullable Object value) {
+    return value == null || value instanceof Enum || value instanceof Pattern || isConstant(value);
   }
 
   private boolean addElements(Object value) {
     switch (value) {
+      case Set<?> it -> inSteadyOrder(it, it).forEach(this::value);
       case Collection<?> it -> it.forEach(this::value);
-      case Map<?, ?> it -> it.forEach((key, each) -> value(key).value(each));
+      case Map<?, ?> it ->
+          inSteadyOrder(it, it.keySet()).toList().forEach(key -> value(key).value(it.get(key)));
       case Optional<?> it -> value(it.orElse(null));
       default -> {
         return false;
@@ -222,7 +256,7 @@ final class CodeDigest {
 
   /** Reprise may make its objects as it decodes, so its constructors and annotations count. */
   private void meet(@Nullable Class<?> type) {
-    write(type == null ? null : type.getName());
+    write(type == null ? null : code.nameOf(type));
     if (type == null || !code.isInJar(type) || !met.add(type)) {
       return;
     }
@@ -383,31 +417,56 @@ final class CodeDigest {
     } else {
       write(name);
       meet(owner);
+      meet(Bytecode.load(user.owner, field.typeSymbol())); // The JDK may call its toString.
     }
     if (field.opcode() == Opcode.PUTFIELD && !user.name.equals("<init>")) {
       written.add(name);
     }
   }
 
-  /** Its class is not initialized to read it, so this takes the code that may have set it. */
+  /** Takes its value if that is plain, and otherwise the code that may have set it. */
   CodeDigest staticField(Class<?> owner, String name, ClassDesc type) {
     write(owner.getName() + "." + name);
     if (!code.isInJar(owner) || name.startsWith("$assertions")) {
       return this;
     }
+    boolean isOwn = owner.getName().startsWith(version.home);
+    boolean known = isOwn && !name.startsWith("$") && addPlainValue(owner, name);
     boolean mayBeFilled = ValueOrigin.mayChange(type) && !name.startsWith("$");
     for (Class<?> each : Bytecode.lineage(owner)) {
       for (Method method : code.methodsOf(each)) {
-        if (sets(method, Opcode.PUTSTATIC, name)) {
+        boolean initializes = method.name.equals(ConstantDescs.CLASS_INIT_NAME);
+        if (sets(method, Opcode.PUTSTATIC, name) && !(known && initializes)) {
           method(method);
-          mayBeFilled |= !method.name.equals(ConstantDescs.CLASS_INIT_NAME);
+          mayBeFilled |= !initializes;
         }
       }
     }
-    if (owner.getName().startsWith(version.home) && (mayBeFilled || !isFinal(owner, name))) {
+    if (isOwn && !known && (mayBeFilled || !isFinal(owner, name))) {
       write(version.parameters);
     }
     return this;
+  }
+
+  /** It is as {@code define} left it, in a copy of the classes that can have no effects outside. */
+  private boolean addPlainValue(Class<?> owner, String name) {
+    Object value;
+    try {
+      value = Bytecode.valueOf(owner.getDeclaredField(name), owner);
+    } catch (NoSuchFieldException | LinkageError _) {
+      return false;
+    }
+    boolean plain =
+        switch (value) {
+          case Collection<?> it -> it.stream().allMatch(CodeDigest::isSimple);
+          case Map<?, ?> it ->
+              Stream.concat(it.keySet().stream(), it.values().stream()).allMatch(CodeDigest::isSimple);
+          case null, default -> isSimple(value);
+        };
+    if (plain) {
+      value(value);
+    }
+    return plain;
   }
 
   private static boolean isFinal(Class<?> owner, String name) {

@@ -33,7 +33,7 @@ public final class OriginChanges {
 
   /** All that is compared of one operator. */
   private record Summary(
-      Set<ValueOrigin> keys, Past past, String function, Map<String, List<ValueOrigin>> folds) {}
+      Set<ValueOrigin> keys, List<Set<ValueOrigin>> keysByEdge, Past past, String function, Map<String, List<ValueOrigin>> folds) {}
 
   private final Map<String, Summary> was;
   private final Map<String, Summary> is;
@@ -65,7 +65,8 @@ public final class OriginChanges {
           new Origins(
               new CodeDigest.Version(
                   new Bytecode(dataflow.definedBy().getClassLoader()),
-                  dataflow.definedBy().getPackageName(),
+                  // A sibling package, such as com.example.config, is the pipeline's own too.
+ dataflow.definedBy().getPackageName().replaceFirst("^(\\w+\\.\\w+)\\..*", "$1"),
                   own.toString(),
                   resourcesOf(program.jar)),
               dataflow);
@@ -76,6 +77,7 @@ public final class OriginChanges {
             name,
             new Summary(
                 origins.at(name).keys,
+origins.at(name).keysByEdge,
                 Past.of(origins.at(name).pasts),
                 origins.functionOf(name),
                 origins.foldsOf(name)));
@@ -108,7 +110,18 @@ public final class OriginChanges {
     if (!(was.get(operator) instanceof Summary before && is.get(operator) instanceof Summary now)) {
       return false;
     }
-    return !areAllAmong(before.keys, now.keys) && !areAllAmong(now.keys, before.keys);
+    return !mayBeSame(before.keys, now.keys)
+        || (before.keysByEdge.size() == now.keysByEdge.size()
+            && !(areAllMatched(before, now) && areAllMatched(now, before)));
+  }
+
+  private static boolean areAllMatched(Summary some, Summary others) {
+    return some.keysByEdge.stream()
+        .allMatch(one -> others.keysByEdge.stream().anyMatch(it -> mayBeSame(one, it)));
+  }
+
+  private static boolean mayBeSame(Set<ValueOrigin> one, Set<ValueOrigin> other) {
+    return areAllAmong(one, other) || areAllAmong(other, one);
   }
 
   private static boolean areAllAmong(Set<ValueOrigin> some, Set<ValueOrigin> others) {

@@ -67,6 +67,7 @@ final class Origins {
   /** What an operator is sent. */
   static final class Arrivals {
     final Set<ValueOrigin> keys = new LinkedHashSet<>();
+    final List<Set<ValueOrigin>> keysByEdge = new ArrayList<>();
     final Set<ValueOrigin> values = new LinkedHashSet<>();
     final List<Past> pasts = new ArrayList<>();
   }
@@ -310,11 +311,14 @@ final class Origins {
       return; // An adder's records have the keys that its window's other records have.
     }
     Point keys = mapped(at, keying.key());
+    Set<ValueOrigin> own = new LinkedHashSet<>();
     for (ValueOrigin key : keys.records) {
       ValueOrigin whole =
           new Calls(version, keys.past.written).spelledOut(key, keying.keyType(), KEY_LEVELS);
-      to.keys.add(ValueOrigin.settled(whole, keys.past.code + " key"));
+      own.add(ValueOrigin.settled(whole, keys.past.code + " key"));
     }
+    to.keys.addAll(own);
+    to.keysByEdge.add(own);
     Point values = mapped(at, keying.value());
     to.values.addAll(values.records);
     to.pasts.addAll(List.of(keys.past, values.past));

@@ -3,8 +3,10 @@ package dev.reprise.runtime.planning.origins;
 import java.lang.constant.ClassDesc;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Where a value comes from. Two versions whose origins are equal make one value of one record. */
 sealed interface ValueOrigin {
@@ -110,10 +112,17 @@ sealed interface ValueOrigin {
     };
   }
 
+  /** A case of a sealed type is stored by its name. Any other class may be renamed. */
+  private static @Nullable String caseOf(Class<?> type) {
+    return Bytecode.lineage(type).stream().anyMatch(it -> it.isSealed() && !Bytecode.isJdks(it))
+        ? type.getSimpleName()
+        : null;
+  }
+
   /** Whether two versions' settled origins agree, but for fields that only one has. */
   static boolean agree(ValueOrigin was, ValueOrigin is) {
     return (was instanceof Made old && is instanceof Made now)
-        ? old.fields.entrySet().stream()
+        ? Objects.equals(caseOf(old.type), caseOf(now.type)) && old.fields.entrySet().stream()
             .allMatch(
                 it -> agree(it.getValue(), now.fields.getOrDefault(it.getKey(), it.getValue())))
         : was.equals(is);

@@ -162,6 +162,62 @@ class OriginChangesTest {
     KnownBug.breaks(() -> assertThat(changes.mayChangeKeysOf("tag")).isTrue());
   }
 
+  /** Each flow is keyed for one operator. A fix of that operator must cast no doubt on the key. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          sales.filter(Predicate.not(it -> it.cents() < 0)).keyBy(Sale::card) | Sale::card) | Sale::shop)
+          sales.map(String.class, Sale::card).keyBy(Function.identity()) | Sale::card) | Sale::shop)
+          sales.keyBy(((Function<Sale, String>) Sale::card).andThen(it -> it + "a")) | "a" | "b"
+          sales.keyBy(it -> it.card() + "/" + it.kind()) | refnud | refund
+          sales.keyBy(it -> names.get(it.kind())) | "kind " | "sort "
+          sales.keyBy(it -> DASH.matcher(it.card()).replaceAll("")) | "-+" | "-"
+          sales.keyBy(Long.class, it -> it.cents() % buckets) | load(1000) | load(500)
+          sales.keyBy(it -> ALIASES.get(it.card())) | "first" | "second"
+          sales.keyBy(it -> { lock.lock(); return it.card().isEmpty() ? "" : it.shop(); }) | it.shop() | it.card()
+          sales.keyBy(Sale::card).connect(sales.keyBy(it -> it.card())) | it.card() | it.shop()
+          sales.keyBy(Owner.class, it -> new Card(it.card())) | new Card( | new Shop(
+          """)
+  void onlyAChangeOfTheKeyCastsDoubt(String flow, String was, String is) throws IOException {
+    String program =
+        """
+        import dev.reprise.api.*;
+        import java.util.*;
+        import java.util.function.*;
+        public class Job implements PipelineDefinition {
+          static final java.util.regex.Pattern DASH = java.util.regex.Pattern.compile("-+");
+          static final String LABEL = String.valueOf("seen");
+          static final Map<String, String> ALIASES = new HashMap<>();
+          static long buckets;
+          static void load(long count) { buckets = count; }
+          public enum Kind { A, B, C, D, E, F; public String toString() { return this == A ? "refnud" : name(); } }
+          public record Sale(String card, String shop, long cents, Kind kind) {}
+          public sealed interface Owner {}
+          public record Card(String id) implements Owner {}
+          public record Shop(String id) implements Owner {}
+          public void define(Pipeline p) {
+            load(1000);
+            ALIASES.put("a", "first");
+            var lock = new java.util.concurrent.locks.ReentrantLock();
+            Map<Kind, String> names = new HashMap<>();
+            for (Kind each : Kind.values()) names.put(each, "kind " + each.name());
+            var sales = p.read("sales", Sale.class).untimed();
+            FLOW.process("count", Long.class, String.class, (it, s, out) -> out.emit(LABEL)).writeTo("out");
+          }
+        }
+        """
+            .replace("FLOW", flow);
+    var first = new OriginChanges.Program(jarOf(program), Map.of());
+    var fixed = new OriginChanges.Program(jarOf(program.replace("seen", "count")), Map.of());
+    var rekeyed = new OriginChanges.Program(jarOf(program.replace(was, is)), Map.of());
+
+    assertThat(requireNonNull(OriginChanges.between(first, fixed)).mayChangeKeysOf("count")).isFalse();
+    assertThat(requireNonNull(OriginChanges.between(first, rekeyed)).mayChangeKeysOf("count")).isTrue();
+  }
+
   private static OriginChanges with(String parameter) throws IOException {
     return requireNonNull(
         OriginChanges.between(

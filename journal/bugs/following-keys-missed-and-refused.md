@@ -1,0 +1,16 @@
+# Following keys through the code missed changes, and refused ordinary upgrades
+
+**Found.** The first tester of [that analysis](../following-keys.md), a model, before any release had it.
+
+| It | Cause | Fix |
+|---|---|---|
+| Passed a key that reads a static field, which `define` had set otherwise | Only the setter's code counted, and parameters only below the definition's package. | A plain value counts as `define` left it, in sibling packages too. |
+| Passed a changed `toString` that only the JDK calls | The types of fields were never met. | They are. |
+| Passed those two though a capture showed them, where 0.7.0 refused | Samples stopped at 128 KiB once the code had "settled" the key. | `upgrade` takes all its samples again. |
+| Passed a new key on one of two edges, or another case of a sealed key | A subset of the keys passed for a new input, and classes were not compared. | Edges are matched one by one unless their number has changed, and a case counts by its name. |
+| Refused every upgrade of a pipeline with `Predicate.not`, `andThen` or `Function.identity` | Describing a hidden class threw. | Such a function counts by its class and what it captured. That needs `java.util.function` to be opened. |
+| Refused unchanged code with a hosted lambda, a hash table of enums, a lock, or a static beside one that changed | Addresses, identity hashes and the whole static initializer were digested. | None of them is. |
+
+**Test.** The eleven cases of `OriginChangesTest.onlyAChangeOfTheKeyCastsDoubt` all failed without the fix. The hosted lambda has the tester's script and the Flink scenario of `faults/promises`, which had been eased with `--keep-state` and is as it was again. Nothing in CI tests that `upgrade` takes all its samples.
+
+**Cost.** A constant inside an opaque object of the JDK is now only sampled, as in 0.7.0. The tester also timed an upgrade of ten steps with Jackson at 22 s against 5.7, and that is open.
