@@ -213,7 +213,9 @@ final class CodeDigest {
     }
   }
 
-  /** The JDK's comparators are serializable, and its other functions are in a package that we open. */
+  /**
+   * The JDK's comparators are serializable, and its other functions are in a package that we open.
+   */
   private void addCaptured(Object lambda) {
     if (Bytecode.formOf(lambda) instanceof SerializedLambda form) {
       IntStream.range(0, form.getCapturedArgCount()).forEach(it -> value(form.getCapturedArg(it)));
@@ -228,7 +230,8 @@ final class CodeDigest {
   private static Stream<?> inSteadyOrder(Object whole, Collection<?> keys) {
     boolean unordered = !(whole instanceof SequencedCollection || whole instanceof SequencedMap);
     return unordered && keys.stream().allMatch(CodeDigest::isSimple)
-        ? keys.stream().sorted(Comparator.comparing(it -> it instanceof Enum<?> one ? one.name() : "" + it))
+        ? keys.stream()
+            .sorted(Comparator.comparing(it -> it instanceof Enum<?> one ? one.name() : "" + it))
         : keys.stream();
   }
 
@@ -460,7 +463,8 @@ final class CodeDigest {
         switch (value) {
           case Collection<?> it -> it.stream().allMatch(CodeDigest::isSimple);
           case Map<?, ?> it ->
-              Stream.concat(it.keySet().stream(), it.values().stream()).allMatch(CodeDigest::isSimple);
+              Stream.concat(it.keySet().stream(), it.values().stream())
+                  .allMatch(CodeDigest::isSimple);
           case null, default -> isSimple(value);
         };
     if (plain) {

@@ -33,7 +33,11 @@ public final class OriginChanges {
 
   /** All that is compared of one operator. */
   private record Summary(
-      Set<ValueOrigin> keys, List<Set<ValueOrigin>> keysByEdge, Past past, String function, Map<String, List<ValueOrigin>> folds) {}
+      Set<ValueOrigin> keys,
+      List<Set<ValueOrigin>> keysByEdge,
+      Past past,
+      String function,
+      Map<String, List<ValueOrigin>> folds) {}
 
   private final Map<String, Summary> was;
   private final Map<String, Summary> is;
@@ -66,7 +70,7 @@ public final class OriginChanges {
               new CodeDigest.Version(
                   new Bytecode(dataflow.definedBy().getClassLoader()),
                   // A sibling package, such as com.example.config, is the pipeline's own too.
- dataflow.definedBy().getPackageName().replaceFirst("^(\\w+\\.\\w+)\\..*", "$1"),
+                  dataflow.definedBy().getPackageName().replaceFirst("^(\\w+\\.\\w+)\\..*", "$1"),
                   own.toString(),
                   resourcesOf(program.jar)),
               dataflow);
@@ -77,7 +81,7 @@ public final class OriginChanges {
             name,
             new Summary(
                 origins.at(name).keys,
-origins.at(name).keysByEdge,
+                origins.at(name).keysByEdge,
                 Past.of(origins.at(name).pasts),
                 origins.functionOf(name),
                 origins.foldsOf(name)));

@@ -122,9 +122,10 @@ sealed interface ValueOrigin {
   /** Whether two versions' settled origins agree, but for fields that only one has. */
   static boolean agree(ValueOrigin was, ValueOrigin is) {
     return (was instanceof Made old && is instanceof Made now)
-        ? Objects.equals(caseOf(old.type), caseOf(now.type)) && old.fields.entrySet().stream()
-            .allMatch(
-                it -> agree(it.getValue(), now.fields.getOrDefault(it.getKey(), it.getValue())))
+        ? Objects.equals(caseOf(old.type), caseOf(now.type))
+            && old.fields.entrySet().stream()
+                .allMatch(
+                    it -> agree(it.getValue(), now.fields.getOrDefault(it.getKey(), it.getValue())))
         : was.equals(is);
   }
 }

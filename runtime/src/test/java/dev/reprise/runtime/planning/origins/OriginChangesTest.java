@@ -214,8 +214,10 @@ class OriginChangesTest {
     var fixed = new OriginChanges.Program(jarOf(program.replace("seen", "count")), Map.of());
     var rekeyed = new OriginChanges.Program(jarOf(program.replace(was, is)), Map.of());
 
-    assertThat(requireNonNull(OriginChanges.between(first, fixed)).mayChangeKeysOf("count")).isFalse();
-    assertThat(requireNonNull(OriginChanges.between(first, rekeyed)).mayChangeKeysOf("count")).isTrue();
+    assertThat(requireNonNull(OriginChanges.between(first, fixed)).mayChangeKeysOf("count"))
+        .isFalse();
+    assertThat(requireNonNull(OriginChanges.between(first, rekeyed)).mayChangeKeysOf("count"))
+        .isTrue();
   }
 
   private static OriginChanges with(String parameter) throws IOException {
