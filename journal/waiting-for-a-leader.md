@@ -14,7 +14,7 @@ Of 3,060 failed attempts in a fleet of 4,000 pipelines with one slow server, 1,2
 
 ## The choice
 
-A heartbeat names the pipelines whose leader has yet to write (`arriving`), and those whose tasks await one. The controller answers with those that are vacant or arriving, and that word restarts the tasks' timer. So does an election that can't end, which a node tells from being cut off by the controller's pulse.
+A heartbeat names the pipelines whose leader has yet to write (`arriving`), and those whose tasks await one. The controller answers with those that are vacant or arriving, and that word restarts the tasks' timer. So does an election that can't end, which a node tells from being cut off by the controller's pulse, or by the word of most electors if the store is silent.
 The fields are optional, so a controller of 0.7.0 gives the old timer, and no feature level is needed.
 
 Commits still pause for as long as the next leader takes to load. A script whose state expires still restarts if that is over 3 s.

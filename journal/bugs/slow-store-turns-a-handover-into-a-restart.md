@@ -8,4 +8,4 @@
 
 **Test.** In `SlowHandoverTest`, `anyOneCallOfTheNextLeaderMayStall`, `aTakeoverWhoseReplyIsLostStands`, `tasksWaitForAnElectionThatWaitsForTheStore` and `manyPipelinesLeaveANodeThroughAStoreThatStallsAtRandom` failed without the fix. `tasksThatNoLeaderWillTakeOverStop` checks that orphans still end.
 
-**Cost.** Tasks that are between leaders, and cut off from both the controller and the store, run on until either is back. They can commit nothing.
+**Cost.** Tasks that were between leaders, and cut off from both the controller and the store, ran on. That was [a bug of its own](node-cut-off-in-a-handover-runs-for-ever.md).

@@ -165,6 +165,10 @@ public final class Placement {
     leftOut.remove(new Share(pipeline, node));
   }
 
+  public boolean isLeftOut(String pipeline, Member node, long now) {
+    return leftOut(pipeline, node, now) != null;
+  }
+
   private @Nullable LeftOut leftOut(String pipeline, Member node, long now) {
     LeftOut it = leftOut.get(new Share(pipeline, node));
     return it != null && it.ban.holds(now) ? it : null;

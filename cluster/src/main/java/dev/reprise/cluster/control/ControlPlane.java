@@ -226,8 +226,12 @@ public final class ControlPlane {
       controller.tick();
     }
     leaders.forEach((name, leader) -> guard(name, leader::tick));
-    if (election.isVacant()) {
-      workers.leadersComing(workers.awaitingLeaders());
+    List<String> awaiting = workers.awaitingLeaders();
+    if (!awaiting.isEmpty()) {
+      election.inquire();
+      if (election.isVacant()) {
+        workers.leadersComing(awaiting);
+      }
     }
     workers.tick();
     warmLists.tick();

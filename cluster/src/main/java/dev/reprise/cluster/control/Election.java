@@ -17,8 +17,10 @@ import dev.reprise.protocol.Term;
 import dev.reprise.store.Outages;
 import dev.reprise.store.Store;
 import dev.reprise.store.Urgency;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -52,6 +54,9 @@ final class Election {
   private final Consumer<Term> changed;
   private final Runnable polled;
   private final Set<Member> supporters = new HashSet<>();
+
+  /** When each elector last said that it had lost the controller. */
+  private final Map<Member, Long> agreedAt = new HashMap<>();
 
   private @Nullable Term term;
 
@@ -93,9 +98,19 @@ final class Election {
     return term == null ? 0 : detector.silentMillis(term.controller());
   }
 
-  /** Whether the controller is gone by its pulse too, so that its successor awaits the store. */
+  /**
+   * Whether the controller is gone by its pulse too, so that its successor awaits the store. A node
+   * that is cut off sees no pulse either, so the store or most electors must bear it out.
+   */
   boolean isVacant() {
-    return lost() && context.now() - pulseSeenAt > SILENCE_MILLIS;
+    return lost()
+        && context.now() - pulseSeenAt > SILENCE_MILLIS
+        && (context.storeSilentMillis() <= SILENCE_MILLIS || mostHaveLatelyAgreed());
+  }
+
+  private boolean mostHaveLatelyAgreed() {
+    agreedAt.values().removeIf(time -> context.now() - time > SILENCE_MILLIS);
+    return 2 * agreedAt.size() > electors().size() + 1;
   }
 
   void tick() {
@@ -206,8 +221,11 @@ final class Election {
 
   void receive(Member from, Canvassed answer) {
     if (term != null && term.number() == answer.term() && answer.lost()) {
-      supporters.add(from);
-      count();
+      agreedAt.put(from, context.now());
+      if (electors().contains(context.self)) {
+        supporters.add(from);
+        count();
+      }
     } else {
       supporters.remove(from);
     }
@@ -232,7 +250,21 @@ final class Election {
   }
 
   private void canvass() {
-    if (term == null || !lost() || !electors().contains(context.self)) {
+    if (lost() && electors().contains(context.self)) {
+      askElectors();
+    }
+  }
+
+  /** Finds out for {@link #isVacant} what the electors think, though this node may not be one. */
+  void inquire() {
+    if (context.now() - canvassedAt >= BEAT_MILLIS
+        && context.storeSilentMillis() > SILENCE_MILLIS) {
+      askElectors();
+    }
+  }
+
+  private void askElectors() {
+    if (term == null || !lost()) {
       return;
     }
     canvassedAt = context.now();

@@ -422,6 +422,7 @@ public final class Leader {
     if (tried != null && now.baton() == null) {
       takeover = null;
       if (now.fence().equals(fence) && now.attempt() == tried.attempt) {
+        Batons.heed(context, pipeline, tried.baton);
         lead(now, tried.seating, tried.baton);
       }
     }
@@ -533,7 +534,7 @@ public final class Leader {
   private void proposeHandover(ChangeDraft draft) {
     Baton baton = attempt == null ? null : attempt.baton();
     if (baton != null && isDonePublishing(draft.history())) {
-      draft.add(new Entry.HandedOver(baton));
+      draft.add(new Entry.HandedOver(Batons.toLeave(context, pipeline, baton)));
     }
   }
 

@@ -80,7 +80,8 @@ final class RollCall {
         openedMillis,
         numbers,
         nextSeat,
-        roll.version());
+        roll.version(),
+        null);
   }
 
   Roll roll() {

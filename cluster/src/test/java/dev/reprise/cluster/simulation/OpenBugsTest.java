@@ -37,6 +37,20 @@ class OpenBugsTest {
   }
 
   @Test
+  void aLeaderThatIsCutOffWithAllItsTasksRunsThemOn() {
+    drain(rig.controller());
+    Ledger ledger = rig.start("p", 1);
+    SimulatedNode leader = rig.leader("p");
+    ModelTasks orphans = leader.tasks;
+
+    rig.isolate(List.of(leader));
+    rig.timeToResume(ledger);
+    rig.time.run(60_000);
+
+    KnownBug.breaks(() -> assertThat(orphans.isClosed()).isTrue());
+  }
+
+  @Test
   void aNodeThatDiesCostsEveryCaptureThatWaitedOnIt() {
     Ledger ledger = rig.start("p", 3);
     SimulatedNode node = world.node(ledger.history().nodes().getLast());

@@ -62,6 +62,19 @@ final class Rig {
     return world.nodes.stream().filter(other -> !other.equals(node)).toList();
   }
 
+  /** Cuts some nodes off from all the others and from the store, in silence. */
+  void isolate(List<SimulatedNode> few) {
+    for (SimulatedNode node : few) {
+      node.store.cutOff = true;
+      for (SimulatedNode other : world.nodes) {
+        if (!few.contains(other)) {
+          world.network.cut(node.member, other.member);
+          world.network.cut(other.member, node.member);
+        }
+      }
+    }
+  }
+
   /** Runs until some node is about to fence other writers, and pauses it there. */
   Host pauseBeforeAFence() {
     var paused = new AtomicReference<Host>();

@@ -7,12 +7,14 @@ import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Planned changes of leader while the store is slow, or a node has lately paused. */
@@ -120,6 +122,58 @@ class SlowHandoverTest {
                 && (cutOff || sent.message() instanceof ControlMessage.ToWorker);
 
     assertThat(rig.timeUntil(orphans::isClosed)).isLessThan(25_000);
+  }
+
+  /** Leaves a pipeline's only node, which is not the controller, waiting for a leader. */
+  private static SimulatedNode handOverToOneNode(Rig rig, Ledger ledger) {
+    SimulatedNode old = handOver(rig, ledger);
+    SimulatedNode worker = rig.world.node(ledger.history().nodes().getFirst());
+    assertThat(ledger.history().nodes()).hasSize(1);
+    assertThat(worker).isNotIn(old, rig.controller());
+    return worker;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "5, 0", "5, 1", "12, 0", "12, 2"})
+  void tasksThatAreCutOffInAHandoverStop(int nodes, int neighbours) {
+    var rig = new Rig(1, nodes);
+    Ledger ledger = rig.start("p", 1);
+    rig.world.call(new Request.Drain(rig.controller().member.address(), false));
+    rig.time.run(10_000);
+    SimulatedNode old = rig.leader("p");
+    SimulatedNode worker = handOverToOneNode(rig, ledger);
+    ModelTasks orphans = worker.tasks;
+    rig.world.shared.stallMillis = (_, name) -> name.contains("/p/") ? 1_000 : 0;
+    rig.time.run(500);
+    var few = new ArrayList<>(List.of(worker));
+    rig.except(worker).stream()
+        .filter(it -> !it.equals(rig.controller()) && !it.equals(old))
+        .limit(neighbours)
+        .forEach(few::add);
+
+    rig.isolate(few);
+
+    assertThat(rig.timeUntil(orphans::isClosed)).isLessThan(20_000);
+  }
+
+  @Test
+  void tasksOnANodeThatIsNoElectorWaitForAnElectionToo() {
+    var rig = new Rig(1, 7);
+    rig.time.run(10_000);
+    List<SimulatedNode> first = List.copyOf(rig.world.nodes);
+    rig.world.addNode();
+    rig.world.addNode();
+    rig.time.run(20_000);
+    first.forEach(it -> rig.world.call(new Request.Drain(it.member.address(), false)));
+    Ledger ledger = rig.start("p", 1);
+    SimulatedNode controller = rig.controller();
+    assertThat(handOverToOneNode(rig, ledger)).isNotIn(first);
+    rig.world.shared.hangs = true;
+    rig.world.kill(controller, false);
+    rig.time.run(STALL_MILLIS);
+    rig.world.shared.hangs = false;
+
+    assertGoesOn(rig, ledger, 1);
   }
 
   @Test

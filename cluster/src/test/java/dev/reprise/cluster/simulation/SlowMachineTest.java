@@ -95,6 +95,17 @@ class SlowMachineTest {
   }
 
   @Test
+  void aLeaderThatLeavesForBeingSlowStaysOutUnderTheNext() {
+    start(4, 8, 9);
+    SimulatedNode slow = rig.leader("p");
+    slow.speed = 0.05;
+    rig.timeUntil(() -> !runsOn(slow));
+
+    assertThat(rig.timeUntil(() -> runsOn(slow))).isBetween(25_000L, 60_000L);
+    assertThat(ledger.history().attempt()).isOne();
+  }
+
+  @Test
   void aSlowNodeIsBetterThanNone() {
     start(2, 4, 9);
     SimulatedNode slow = rig.except(rig.leader("p")).getFirst();
