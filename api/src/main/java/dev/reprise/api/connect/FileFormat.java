@@ -25,6 +25,16 @@ public interface FileFormat {
     void read(long offset, ByteBuffer into) throws IOException;
   }
 
+  /**
+   * Stands in a row for a scalar that can't be read as its type. It fails only a record whose field
+   * is used.
+   *
+   * @param why what is wrong, and how to go on
+   * @param bytes what the file has in place of text, or null for another type
+   */
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  record BadValue(String why, byte @Nullable [] bytes) {}
+
   /** Gives a file's rows in order. */
   interface Reader extends Closeable {
     RowSchema schema();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.api.connect.FileFormat.BadValue;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.data.bytes.ByteWriter;
@@ -35,6 +36,11 @@ public final class RowLines {
     default void printOrNull(@Nullable Object value, ByteWriter out) {
       if (value == null) {
         out.writeLowBytes('n' | 'u' << 8 | 'l' << 16 | 'l' << 24, 4);
+      } else if (value instanceof BadValue bad) {
+        // No reader of a scalar takes an object.
+        out.write("{\"bad\":".getBytes(UTF_8));
+        JsonOutput.writeString(bad.why(), out);
+        out.writeByte('}');
       } else {
         print(value, out);
       }
@@ -192,6 +198,7 @@ public final class RowLines {
       case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
       case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
       case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+      case BadValue key -> throw new IllegalArgumentException(key.why());
       default -> scalar.toString();
     };
   }

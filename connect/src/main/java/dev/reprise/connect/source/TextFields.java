@@ -1,7 +1,9 @@
 package dev.reprise.connect.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import dev.reprise.api.connect.FileFormat.BadValue;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import dev.reprise.api.connect.RowSchema.TypeName;
@@ -66,7 +68,7 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
       return new TextFields(RowSchema.Type.of(TypeName.STRING), null);
     } else if ((type.name() == TypeName.STRING || type.name() == TypeName.JSON)
         && bytes.contains(path)) {
-      return new TextFields(RowSchema.Type.of(TypeName.BYTES), it -> it.toString().getBytes(UTF_8));
+      return new TextFields(RowSchema.Type.of(TypeName.BYTES), TextFields::bytes);
     }
     List<TextFields> parts = new ArrayList<>();
     List<Field> fields = new ArrayList<>();
@@ -110,6 +112,12 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
     ((Map<?, ?>) value)
         .forEach((key, it) -> map.put(parts.getFirst().apply(key), parts.getLast().apply(it)));
     return map;
+  }
+
+  private static Object bytes(Object text) {
+    return text instanceof BadValue bad
+        ? requireNonNull(bad.bytes())
+        : text.toString().getBytes(UTF_8);
   }
 
   private static String json(byte[] bytes) {

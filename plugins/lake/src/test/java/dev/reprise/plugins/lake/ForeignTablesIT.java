@@ -2,6 +2,7 @@ package dev.reprise.plugins.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.plugins.lake.invoices.Invoices;
@@ -12,6 +13,7 @@ import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,6 +116,37 @@ class ForeignTablesIT {
                 "SELECT pay_state, lines[1].sku, tags.k, seal FROM '%s/out/*.jsonl'"
                     .formatted(dir)))
         .containsExactly("Köln|x|v|YWI=");
+  }
+
+  @Test
+  void textThatIsNotUtf8StopsOnlyAQueryThatUsesItAsText() throws Exception {
+    var schema =
+        MessageTypeParser.parseMessageType(
+            "message m { required int32 n; required binary s (STRING); }");
+    Path file = Files.createDirectory(dir.resolve("t")).resolve("part-0");
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+      var latin = Binary.fromConstantByteArray(new byte[] {(byte) 0xE9});
+      writer.write(new SimpleGroup(schema).append("n", 7).append("s", latin));
+    }
+
+    assertThat(select("n", "n INT, s STRING")).containsExactly("[7]");
+    assertThat(select("TO_BASE64(s)", "s BYTES")).containsExactly("[6Q==]");
+    assertThatThrownBy(() -> select("s", "s STRING")).hasMessageContaining("not UTF-8");
+  }
+
+  @Test
+  void aTimeInSparksLegacyCalendarStopsOnlyAQueryThatUsesIt() throws Exception {
+    DuckDb.run(
+        """
+        COPY (SELECT 7 n, '1899-12-31 00:00:00+00'::TIMESTAMPTZ born) TO '%s/a.parquet'
+          (FORMAT parquet, KV_METADATA {'org.apache.spark.version': '2.4.8'})
+        """
+            .formatted(Files.createDirectory(dir.resolve("t"))));
+
+    assertThat(select("n", "n INT")).containsExactly("[7]");
+    assertThatThrownBy(() -> select("born", "born TIMESTAMP(3)"))
+        .hasMessageContaining("legacy calendar");
   }
 
   @Test

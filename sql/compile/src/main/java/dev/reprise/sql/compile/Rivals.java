@@ -81,7 +81,7 @@ record Rivals(List<InsertPlan> inserts) {
         .formatted(
             upserts,
             JavaSource.quote(
-                "an update of %s lacks its old row, which is from before the script's start, %s"
+                "an update of %s lacks its old row, which the script has not read or has not kept, %s"
                     .formatted(input.name(), question)));
   }
 

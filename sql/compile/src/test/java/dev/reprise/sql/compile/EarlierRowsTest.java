@@ -263,6 +263,40 @@ class EarlierRowsTest {
     }
   }
 
+  /** The third INSERT's filter is a new operator then, which has not had the folder's rows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowLeavesAFilterThatTheMoveToVersion3HasEmptied(boolean terse) throws IOException {
+    String text =
+        tables(FILES, UPSERTS)
+            + "CREATE TABLE p WITH ('topic' = 'p') LIKE o; "
+            + TWO_FILTERS
+            + "; INSERT INTO p SELECT * FROM t WHERE n = 1";
+    try (var test = TestPipeline.of(SqlScript.of(text, 2))) {
+      test.send("t", debezium("c", 7, null, 1, 0), debezium("c", 8, null, 2, 1));
+      test.keepState("p-filter", "t-latest")
+          .upgrade(
+              SqlScript.of("SET 'reprise.plan-version' = '3';" + text), "o-filter", "o-filter-2");
+      test.send("t", debezium("u", 7, terse ? null : 1, 3, 2));
+      test.send("t", debezium("u", 8, terse ? null : 2, 3, 3));
+      assertThat(test.messages("p")).hasSize(2);
+      assertThat(apply(test.messages("p"), new TreeMap<>())).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'sink.buffer-flush.max-rows' = '10'", "'sink.shared' = 'true'"})
+  void declarationsOfADividedTableMayDifferInOptionsThatChangeNoRow(String option)
+      throws IOException {
+    String inserts =
+        "CREATE TABLE p WITH (%s) LIKE o; ".formatted(option)
+            + TWO_FILTERS.replace("; INSERT INTO o", "; INSERT INTO p");
+    try (var test = TestPipeline.of(script(Input.EXACT, false, inserts))) {
+      test.send("t", debezium("c", 7, null, 1, 0), debezium("c", 8, null, 2, 1));
+      assertThat(apply(test.messages("o"), new TreeMap<>())).isEqualTo(Map.of(7, 1, 8, 2));
+    }
+  }
+
   @Test
   void anEarlierPlanVersionLeavesARowInDoubtAsItAlwaysHas() {
     String insert = "INSERT INTO o SELECT * FROM t WHERE n = 1";

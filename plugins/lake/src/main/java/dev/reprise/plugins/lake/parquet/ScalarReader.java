@@ -2,6 +2,7 @@ package dev.reprise.plugins.lake.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.connect.FileFormat.BadValue;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.TypeName;
 import java.math.BigDecimal;
@@ -112,12 +113,13 @@ final class ScalarReader extends PrimitiveConverter {
   }
 
   /** Different bytes that are not UTF-8 would become the same text. */
-  private static String text(Binary bytes, PrimitiveType column) {
+  private static Object text(Binary bytes, PrimitiveType column) {
     String text = bytes.toStringUsingUTF8();
     if (text.indexOf('\uFFFD') >= 0 && !Arrays.equals(text.getBytes(UTF_8), bytes.getBytes())) {
-      throw new IllegalArgumentException(
+      return new BadValue(
           "'%s' has text that is not UTF-8; write the file again with its text converted, or as bytes"
-              .formatted(column.getName()));
+              .formatted(column.getName()),
+          bytes.getBytes());
     }
     return text;
   }

@@ -1,5 +1,6 @@
 package dev.reprise.plugins.lake.parquet;
 
+import dev.reprise.api.connect.FileFormat.BadValue;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Calendar;
@@ -47,13 +48,14 @@ record WriterCalendar(boolean julian, boolean julianInt96, boolean inUtc) {
         .plusDays(old.get(Calendar.DAY_OF_MONTH) - 1);
   }
 
-  /** Refuses an instant that may stand for another. */
-  Instant checked(Instant stored, boolean int96, String column) {
+  /** An instant that may stand for another becomes a {@link BadValue}. */
+  Object checked(Instant stored, boolean int96, String column) {
     if ((int96 ? julianInt96 : julian)
         && stored.isBefore(inUtc ? GREGORIAN_SINCE : ZONES_AGREE_SINCE)) {
-      throw new IllegalArgumentException(
+      return new BadValue(
           "'%s' has a time before 1900 in Spark's legacy calendar; have Spark write the file again in the rebase mode CORRECTED"
-              .formatted(column));
+              .formatted(column),
+          null);
     }
     return stored;
   }

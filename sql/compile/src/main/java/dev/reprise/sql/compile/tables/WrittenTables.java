@@ -5,6 +5,7 @@ import dev.reprise.sql.plan.catalog.TableOptions;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What declarations say of the tables that they write. */
@@ -57,7 +58,11 @@ public final class WrittenTables {
         .toList();
   }
 
+  /** Those that can change what several INSERTs write. */
   private static Map<String, String> optionsOf(Table table) {
-    return table.options().under("");
+    Map<String, String> options = new TreeMap<>(table.options().under(""));
+    options.remove(SHARED);
+    TuningOptions.of(TableConnectors.nameOf(table.options())).forEach(options::remove);
+    return options;
   }
 }

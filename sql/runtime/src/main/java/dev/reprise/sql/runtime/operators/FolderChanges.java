@@ -112,9 +112,16 @@ public final class FolderChanges<C extends Weighted<C>> {
     return rows(changes, name, false, true, true, results, rowOf);
   }
 
+  /** They keep their old rows, for a filter that an upgrade has started empty. */
   public static <R extends Weighted<R>> Flow<R> asUpserts(Flow<R> both, Class<R> type) {
-    return both.filter(it -> it.weight() != Weighted.REPLACED)
-        .map(type, it -> it.weight() == Weighted.UNSEEN_DELETED ? it.withWeight(-1) : it);
+    return both.map(
+        type,
+        it ->
+            switch (it.weight()) {
+              case Weighted.REPLACED -> it.withWeight(Weighted.UNSEEN_OLD);
+              case Weighted.UNSEEN_DELETED -> it.withWeight(-1);
+              default -> it;
+            });
   }
 
   /** The weight that such a row has among retractions. */
