@@ -78,13 +78,18 @@ class ForeignFilesTest {
             + " AS b",
         ", KV_METADATA {'org.apache.spark.version': '2.4.8'}");
     assertThat(read("a"::equals, 0)).containsExactly("[1900-01-01T00:00:00Z]");
-    assertThat(read("b"::equals, 0)).singleElement().asString().contains("BadValue", "legacy calendar");
+    assertThat(read("b"::equals, 0))
+        .singleElement()
+        .asString()
+        .contains("BadValue", "legacy calendar");
   }
 
   @Test
   void textThatIsNotUtf8IsRefused() throws Exception {
     Files.copy(Path.of("src/test/resources/spark/latin-1.parquet"), dir.resolve("file"));
-    assertThat(read(_ -> true, 0).toString()).contains("BadValue", "not UTF-8").doesNotContain("\uFFFD");
+    assertThat(read(_ -> true, 0).toString())
+        .contains("BadValue", "not UTF-8")
+        .doesNotContain("\uFFFD");
     write("SELECT chr(65533) AS name", "");
     assertThat(read(_ -> true, 0)).containsExactly("[\uFFFD]");
   }

@@ -2,7 +2,6 @@ package dev.reprise.plugins.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.plugins.lake.invoices.Invoices;
