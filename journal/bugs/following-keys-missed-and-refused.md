@@ -11,6 +11,17 @@
 | Refused every upgrade of a pipeline with `Predicate.not`, `andThen` or `Function.identity` | Describing a hidden class threw. | Such a function counts by its class and what it captured. That needs `java.util.function` to be opened. |
 | Refused unchanged code with a hosted lambda, a hash table of enums, a lock, or a static beside one that changed | Addresses, identity hashes and the whole static initializer were digested. | None of them is. |
 
-**Test.** The eleven cases of `OriginChangesTest.onlyAChangeOfTheKeyCastsDoubt` all failed without the fix. The hosted lambda has the tester's script and the Flink scenario of `faults/promises`, which had been eased with `--keep-state` and is as it was again. Nothing in CI tests that `upgrade` takes all its samples.
+A second tester then tried those mends, and found more.
+
+| It | Fix |
+|---|---|
+| Hung in a static initializer that production never ran | Only the classes that `define` has loaded are read. |
+| Refused a static that holds the time at which its class was loaded | Such a class's constants count by its initializer's code. |
+| Passed a change inside a static object or list of records | The pipeline's own objects are read too, four levels deep. |
+| Passed a new key on one of three edges, and one behind `reversed()` | Each edge is matched only once, and a reversed comparator is turned back. |
+
+Those have six more cases in the test below. We did not run them without the fix, but the tester's scripts failed. Nobody has tested this second round.
+
+**Test.** The first eleven cases of `OriginChangesTest.onlyAChangeOfTheKeyCastsDoubt` all failed without the fix. The hosted lambda has the tester's script and the Flink scenario of `faults/promises`, which had been eased with `--keep-state` and is as it was again. Nothing in CI tests that `upgrade` takes all its samples.
 
 **Cost.** A constant inside an opaque object of the JDK is now only sampled, as in 0.7.0. The tester also timed an upgrade of ten steps with Jackson at 22 s against 5.7, and that is open.

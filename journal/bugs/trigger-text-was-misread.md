@@ -7,7 +7,7 @@
 
 **Cause.** Any value that began with `coalesce(NEW.id,` passed for a default. And any field that came somewhere after `INTO` passed for its target.
 
-**Fix.** The call must be the whole value, and only the list of names that directly follows `INTO` is a target.
+**Fix.** The call must be the whole value, but for a plain cast, which our first mend forgot and a second tester found, and only the list of names that directly follows `INTO` is a target.
 
 **Test.** Four more triggers in `TriggeredKeysTest` failed without the fix.
 

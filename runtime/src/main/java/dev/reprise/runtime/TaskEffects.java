@@ -31,6 +31,7 @@ final class TaskEffects {
   private final TaskRunner runner;
   private final IdentityHashMap<byte[], LookupScout.Survey> ahead = new IdentityHashMap<>();
   private volatile @Nullable LookupScout scout;
+  private volatile boolean awaitsAnswers;
   private long recordsTried;
   private long timersTried;
 
@@ -68,6 +69,11 @@ final class TaskEffects {
   long answers() {
     LookupScout known = scout;
     return known == null ? 0 : known.waitsEnded();
+  }
+
+  /** Whether the task can't go on until a call is answered. Any thread may ask. */
+  boolean awaitsAnswers() {
+    return awaitsAnswers;
   }
 
   private @Nullable LookupScout scout(long tried) {
@@ -112,7 +118,8 @@ final class TaskEffects {
       if (inbox != null && outside.looksUp()) {
         lookAhead(active, inbox);
       }
-      if (survey.finished()) {
+      awaitsAnswers = !survey.finished();
+      if (!awaitsAnswers) {
         return active.handOver(survey);
       }
       long linger = runner.shipper.flushIfIdle(System.nanoTime());

@@ -288,6 +288,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       } else {
         standstill.present(0, () -> false, now);
       }
+    } else if (departure == null && taskEffects.awaitsAnswers()) {
+      standstill.present(task.outbox().events() + taskEffects.answers(), () -> true, now);
     } else if (departure == null) {
       standstill.present(meter.lastChange() + task.outbox().events(), this::codeBlocks, now);
     } else if (!handedOver) {

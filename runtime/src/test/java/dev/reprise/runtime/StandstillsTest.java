@@ -111,6 +111,44 @@ class StandstillsTest {
     }
   }
 
+  /** Its lookup waits until the test lets it answer. */
+  private static final class Asking implements PipelineDefinition, Scripted {
+    private final CompletableFuture<Long> answer = new CompletableFuture<>();
+
+    @Override
+    public void define(Pipeline pipeline) {
+      var table = pipeline.lookup("table", Long.class, Long.class).calling(_ -> answer.join());
+      pipeline.read("in", Long.class).untimed().map(Long.class, table::get).keyBy(_ -> "key")
+.keeping(StateField.clockTimers(EXPIRY_TIMERS, Boolean.class))
+.process("age", Long.class, Long.class, (n, _, out) -> out.emit(n), (_, _, _) -> {}).writeTo("out");
+    }
+
+    @Override
+    public List<Part> parts() {
+      return List.of();
+    }
+  }
+
+  @Test
+  void theClockStandsWhileALookupWaits(@TempDir Path in) throws Exception {
+    var script = new Asking();
+    try (var run = new LocalPipeline(script, in + "?follow=true").moving(1).start(1)) {
+      try {
+        Files.write(in.resolve("a"), List.of("1"));
+        run.until("a standstill", () -> stoppedMillis(run) >= 3_000);
+      } finally {
+        script.answer.complete(7L);
+      }
+      run.until("the record", () -> run.gauges().getLast().events() == 1);
+      run.commit();
+      assertThat(run.committed.get("out")).containsExactly("7");
+    }
+  }
+
+  private static long stoppedMillis(LocalPipeline run) {
+    return run.moves().node(0).standstills.stoppedMillis();
+  }
+
   private static LiveOutside outsideOn(LocalPipeline run, int seat) {
     return run.moves().node(seat).runners().getFirst().taskEffects.outside;
   }

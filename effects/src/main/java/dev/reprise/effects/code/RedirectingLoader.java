@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   private final OpenJars open;
   private volatile boolean confined;
   private volatile boolean inspected;
+  private final Set<String> inspectedClasses = ConcurrentHashMap.newKeySet();
 
   /** If {@code confined}, the classes can change nothing outside the process. */
   public RedirectingLoader(boolean confined, URL... jars) {
@@ -72,6 +74,11 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
   /** Has the lambdas of the classes that it loads from now on tell which methods they call. */
   public void beginInspection() {
     inspected = true;
+  }
+
+  /** The names of the classes that it has loaded since then. */
+  public Set<String> inspectedClasses() {
+    return Set.copyOf(inspectedClasses);
   }
 
   /** Lets its classes, loaded or not, do all that unconfined ones may. */
@@ -136,6 +143,9 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
+    if (inspected) {
+      inspectedClasses.add(name);
+    }
     if (name.equals(OwnPoll.class.getName())) {
       return defineClass(name, OWN_POLL, 0, OWN_POLL.length);
     }

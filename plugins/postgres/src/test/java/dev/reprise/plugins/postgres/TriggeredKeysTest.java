@@ -226,6 +226,7 @@ class TriggeredKeysTest {
   @ValueSource(
       strings = {
         "NEW.k := coalesce(NEW.k, 'none')",
+        "NEW.k := coalesce(NEW.k, 'none')::text",
         "NEW.k := coalesce(NEW.k, lower('No)ne'))",
         "IF NEW.k = '' THEN RAISE 'empty'; END IF; IF false THEN INSERT INTO audit SELECT NEW.k;"
             + " END IF",

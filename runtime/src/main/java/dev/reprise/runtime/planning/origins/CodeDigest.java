@@ -65,10 +65,15 @@ final class CodeDigest {
    * One version of a pipeline.
    *
    * @param home the start of its own classes' names, whose static fields {@code define} may fill
+   * @param loaded the classes that {@code define} has loaded. Production may never run the
+   *     initializer of any other
    * @param resources a digest of the jar's files other than classes
    */
-  record Version(Bytecode code, String home, String parameters, String resources) {}
+  record Version(Bytecode code, String home, Set<String> loaded, String parameters, String resources) {}
 
+  private static final int PLAIN_LEVELS = 4;
+  private static final Pattern CHANCE =
+      Pattern.compile("nanoTime|currentTimeMillis|now|random(UUID)?|next(Int|Long|Double)");
   private static final Pattern IDENTITY = Pattern.compile("@\\p{XDigit}{4}");
 
   /** The names of the fields that the code may set outside a constructor. */
@@ -205,6 +210,8 @@ final class CodeDigest {
     write(type.getName());
     if (type.isHidden()) {
       addCaptured(value);
+    } else if (value instanceof Comparator<?> it && type.getSimpleName().startsWith("ReverseComparator")) {
+      value(it.reversed()); // The reverse of a reversed one is the original.
     } else if (value instanceof Pattern it) {
       write(it.flags() + " " + it);
     } else if (!addElements(value) && type != Object.class) {
@@ -434,7 +441,12 @@ final class CodeDigest {
       return this;
     }
     boolean isOwn = owner.getName().startsWith(version.home);
-    boolean known = isOwn && !name.startsWith("$") && addPlainValue(owner, name);
+    boolean known =
+        isOwn
+            && version.loaded.contains(owner.getName())
+            && !name.startsWith("$")
+            && !(ValueOrigin.isConstant(type) && startsByChance(owner))
+            && addPlainValue(owner, name);
     boolean mayBeFilled = ValueOrigin.mayChange(type) && !name.startsWith("$");
     for (Class<?> each : Bytecode.lineage(owner)) {
       for (Method method : code.methodsOf(each)) {
@@ -459,18 +471,37 @@ final class CodeDigest {
     } catch (NoSuchFieldException | LinkageError _) {
       return false;
     }
-    boolean plain =
-        switch (value) {
-          case Collection<?> it -> it.stream().allMatch(CodeDigest::isSimple);
-          case Map<?, ?> it ->
-              Stream.concat(it.keySet().stream(), it.values().stream())
-                  .allMatch(CodeDigest::isSimple);
-          case null, default -> isSimple(value);
-        };
+    boolean plain = isPlain(value, PLAIN_LEVELS);
     if (plain) {
       value(value);
     }
     return plain;
+  }
+
+  /** Whether it is only data: constants, in collections and in the pipeline's own objects. */
+  private boolean isPlain(@Nullable Object value, int levels) {
+    if (value == null || isSimple(value)) {
+      return true;
+    }
+    Class<?> type = value.getClass();
+    Stream<?> parts =
+        switch (value) {
+          case Collection<?> it -> it.stream();
+          case Map<?, ?> it -> Stream.concat(it.keySet().stream(), it.values().stream());
+          default ->
+              code.isInJar(type) && !type.isHidden() && type.getName().startsWith(version.home)
+                  ? Bytecode.fieldsOf(type).stream().map(it -> Bytecode.valueOf(it, value))
+                  : null;
+        };
+    return parts != null && levels > 0 && parts.allMatch(it -> isPlain(it, levels - 1));
+  }
+
+  /** Whether the class's initializer reads a clock or draws a random value. */
+  private boolean startsByChance(Class<?> owner) {
+    return code.methodsOf(owner).stream()
+        .filter(it -> it.name.equals(ConstantDescs.CLASS_INIT_NAME))
+        .flatMap(it -> it.code().stream())
+        .anyMatch(it -> it instanceof InvokeInstruction call && CHANCE.matcher(call.name()).matches());
   }
 
   private static boolean isFinal(Class<?> owner, String name) {

@@ -2,6 +2,7 @@ package dev.reprise.runtime.planning.origins;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.effects.code.RedirectingLoader;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.planning.origins.Origins.Past;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -71,6 +73,7 @@ public final class OriginChanges {
                   new Bytecode(dataflow.definedBy().getClassLoader()),
                   // A sibling package, such as com.example.config, is the pipeline's own too.
                   dataflow.definedBy().getPackageName().replaceFirst("^(\\w+\\.\\w+)\\..*", "$1"),
+                  dataflow.definedBy().getClassLoader() instanceof RedirectingLoader loader ? loader.inspectedClasses() : Set.of(),
                   own.toString(),
                   resourcesOf(program.jar)),
               dataflow);
@@ -116,12 +119,20 @@ public final class OriginChanges {
     }
     return !mayBeSame(before.keys, now.keys)
         || (before.keysByEdge.size() == now.keysByEdge.size()
-            && !(areAllMatched(before, now) && areAllMatched(now, before)));
+            && !areAllMatched(before, now));
   }
 
   private static boolean areAllMatched(Summary some, Summary others) {
-    return some.keysByEdge.stream()
-        .allMatch(one -> others.keysByEdge.stream().anyMatch(it -> mayBeSame(one, it)));
+    List<Set<ValueOrigin>> left = new ArrayList<>(others.keysByEdge);
+    for (Set<ValueOrigin> one : some.keysByEdge) {
+      int match =
+          IntStream.range(0, left.size()).filter(it -> mayBeSame(one, left.get(it))).findFirst().orElse(-1);
+      if (match < 0) {
+        return false;
+      }
+      left.remove(match);
+    }
+    return true;
   }
 
   private static boolean mayBeSame(Set<ValueOrigin> one, Set<ValueOrigin> other) {

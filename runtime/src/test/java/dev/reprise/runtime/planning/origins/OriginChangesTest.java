@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -163,6 +164,7 @@ class OriginChangesTest {
   }
 
   /** Each flow is keyed for one operator. A fix of that operator must cast no doubt on the key. */
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -179,6 +181,12 @@ class OriginChangesTest {
           sales.keyBy(it -> ALIASES.get(it.card())) | "first" | "second"
           sales.keyBy(it -> { lock.lock(); return it.card().isEmpty() ? "" : it.shop(); }) | it.shop() | it.card()
           sales.keyBy(Sale::card).connect(sales.keyBy(it -> it.card())) | it.card() | it.shop()
+          sales.keyBy(Long.class, it -> it.cents() % SETTINGS.size) | size = 9 | size = 8
+          sales.keyBy(it -> RULES.getFirst().id() + it.card()) | "rule" | "other"
+          sales.keyBy(it -> it.cents() > Start.AT ? it.card() : "") | ? it.card() | ? it.shop()
+          sales.keyBy(it -> it.cents() > Rare.size ? it.card() : "") | ? it.card() | ? it.shop()
+          sales.keyBy(it -> order.compare(it, it) > 0 ? "" : it.card()) | comparing(Sale::shop) | comparing(Sale::card)
+          sales.map(String.class, Sale::card).union(sales.map(String.class, Sale::shop)).union(sales.map(String.class, it -> it.card())).keyBy(it -> it) | it.card() | it.shop()
           sales.keyBy(Owner.class, it -> new Card(it.card())) | new Card( | new Shop(
           """)
   void onlyAChangeOfTheKeyCastsDoubt(String flow, String was, String is) throws IOException {
@@ -192,6 +200,12 @@ class OriginChangesTest {
           static final String LABEL = String.valueOf("seen");
           static final Map<String, String> ALIASES = new HashMap<>();
           static long buckets;
+          static final Settings SETTINGS = new Settings();
+          record Rule(String id) {}
+          static final List<Rule> RULES = new ArrayList<>();
+          static class Settings { long size; }
+          static class Start { static final long AT = System.nanoTime(); static void touch() {} }
+          static class Rare { static long size; static { while (size == 0) Thread.onSpinWait(); } }
           static void load(long count) { buckets = count; }
           public enum Kind { A, B, C, D, E, F; public String toString() { return this == A ? "refnud" : name(); } }
           public record Sale(String card, String shop, long cents, Kind kind) {}
@@ -200,6 +214,10 @@ class OriginChangesTest {
           public record Shop(String id) implements Owner {}
           public void define(Pipeline p) {
             load(1000);
+            Start.touch();
+            SETTINGS.size = 9;
+            RULES.add(new Rule("rule"));
+            var order = Comparator.comparing(Sale::shop).reversed();
             ALIASES.put("a", "first");
             var lock = new java.util.concurrent.locks.ReentrantLock();
             Map<Kind, String> names = new HashMap<>();
