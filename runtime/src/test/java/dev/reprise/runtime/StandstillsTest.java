@@ -118,9 +118,14 @@ class StandstillsTest {
     @Override
     public void define(Pipeline pipeline) {
       var table = pipeline.lookup("table", Long.class, Long.class).calling(_ -> answer.join());
-      pipeline.read("in", Long.class).untimed().map(Long.class, table::get).keyBy(_ -> "key")
-.keeping(StateField.clockTimers(EXPIRY_TIMERS, Boolean.class))
-.process("age", Long.class, Long.class, (n, _, out) -> out.emit(n), (_, _, _) -> {}).writeTo("out");
+      pipeline
+          .read("in", Long.class)
+          .untimed()
+          .map(Long.class, table::get)
+          .keyBy(_ -> "key")
+          .keeping(StateField.clockTimers(EXPIRY_TIMERS, Boolean.class))
+          .process("age", Long.class, Long.class, (n, _, out) -> out.emit(n), (_, _, _) -> {})
+          .writeTo("out");
     }
 
     @Override

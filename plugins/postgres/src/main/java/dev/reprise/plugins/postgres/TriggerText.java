@@ -71,11 +71,15 @@ record TriggerText(List<String> statements, List<String> foreign) {
         && !endsInDefault(statement, column);
   }
 
-  /** Whether the statement ends in {@code = coalesce(NEW.column, ...)}, with at most a cast after that. */
+  /**
+   * Whether the statement ends in {@code = coalesce(NEW.column, ...)}, with at most a cast after
+   * that.
+   */
   private static boolean endsInDefault(String statement, Column column) {
     Matcher call =
         Pattern.compile(
-                "=\\s*coalesce\\s*\\(\\s*%s\\s*,(.*)\\)\\s*(::\\s*\\w+\\s*)?$".formatted(field(column)),
+                "=\\s*coalesce\\s*\\(\\s*%s\\s*,(.*)\\)\\s*(::\\s*\\w+\\s*)?$"
+                    .formatted(field(column)),
                 Pattern.DOTALL)
             .matcher(statement.replaceAll("'[^']*'", "''"));
     if (!call.find()) {

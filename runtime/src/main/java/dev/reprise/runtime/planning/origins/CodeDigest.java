@@ -69,7 +69,8 @@ final class CodeDigest {
    *     initializer of any other
    * @param resources a digest of the jar's files other than classes
    */
-  record Version(Bytecode code, String home, Set<String> loaded, String parameters, String resources) {}
+  record Version(
+      Bytecode code, String home, Set<String> loaded, String parameters, String resources) {}
 
   private static final int PLAIN_LEVELS = 4;
   private static final Pattern CHANCE =
@@ -210,7 +211,8 @@ final class CodeDigest {
     write(type.getName());
     if (type.isHidden()) {
       addCaptured(value);
-    } else if (value instanceof Comparator<?> it && type.getSimpleName().startsWith("ReverseComparator")) {
+    } else if (value instanceof Comparator<?> it
+        && type.getSimpleName().startsWith("ReverseComparator")) {
       value(it.reversed()); // The reverse of a reversed one is the original.
     } else if (value instanceof Pattern it) {
       write(it.flags() + " " + it);
@@ -501,7 +503,8 @@ final class CodeDigest {
     return code.methodsOf(owner).stream()
         .filter(it -> it.name.equals(ConstantDescs.CLASS_INIT_NAME))
         .flatMap(it -> it.code().stream())
-        .anyMatch(it -> it instanceof InvokeInstruction call && CHANCE.matcher(call.name()).matches());
+        .anyMatch(
+            it -> it instanceof InvokeInstruction call && CHANCE.matcher(call.name()).matches());
   }
 
   private static boolean isFinal(Class<?> owner, String name) {

@@ -73,7 +73,9 @@ public final class OriginChanges {
                   new Bytecode(dataflow.definedBy().getClassLoader()),
                   // A sibling package, such as com.example.config, is the pipeline's own too.
                   dataflow.definedBy().getPackageName().replaceFirst("^(\\w+\\.\\w+)\\..*", "$1"),
-                  dataflow.definedBy().getClassLoader() instanceof RedirectingLoader loader ? loader.inspectedClasses() : Set.of(),
+                  dataflow.definedBy().getClassLoader() instanceof RedirectingLoader loader
+                      ? loader.inspectedClasses()
+                      : Set.of(),
                   own.toString(),
                   resourcesOf(program.jar)),
               dataflow);
@@ -118,15 +120,17 @@ public final class OriginChanges {
       return false;
     }
     return !mayBeSame(before.keys, now.keys)
-        || (before.keysByEdge.size() == now.keysByEdge.size()
-            && !areAllMatched(before, now));
+        || (before.keysByEdge.size() == now.keysByEdge.size() && !areAllMatched(before, now));
   }
 
   private static boolean areAllMatched(Summary some, Summary others) {
     List<Set<ValueOrigin>> left = new ArrayList<>(others.keysByEdge);
     for (Set<ValueOrigin> one : some.keysByEdge) {
       int match =
-          IntStream.range(0, left.size()).filter(it -> mayBeSame(one, left.get(it))).findFirst().orElse(-1);
+          IntStream.range(0, left.size())
+              .filter(it -> mayBeSame(one, left.get(it)))
+              .findFirst()
+              .orElse(-1);
       if (match < 0) {
         return false;
       }
