@@ -2,6 +2,8 @@
 
 ## The first landing
 
+**CI refused it,** for the test that is named under "What went wrong", so it went in with [the second](#the-second-landing). What it lists as open is as it was then.
+
 It ends the worst bugs of 0.7.0, by one rule for each family. No speed work was done, and **no cost was measured on a quiet machine**. All who fixed and tested were models. Each bug has a file in [bugs](bugs).
 
 ### What is open
@@ -97,3 +99,68 @@ Each is one or two runs on an overloaded machine.
 - `PlacementTest`'s bound on seatings [does not hold for every seed](bugs/output-age-is-zero-with-a-fixed-epoch.md).
 - The control of `upgraded-store-stays-open.sh` can't set itself up, since it raises a new cluster to level 7, and that is at 8. An independent tester agreed that the script is at fault.
 - The moves' changes were put in the simulation first, but the whole of `faults/run` was not run on them. A short run found that the campaign's own upgrade erases a field, which is now refused; it now passes `--keep-state`. After that, one round of upgrades on a directory held, and one on S3 was ended by our own time limit.
+
+## The second landing
+
+It has the round's speed work and the verdicts of sickness, with two lanes on losses and wrong answers. All who fixed and tested were models.
+
+### What is open
+
+The known issues have 33 rows of class A, 5 of B, 20 of C and 33 of D. Of those, 35 have no case, and 19 of these are of class A.
+The worst are silent: a row that is lost or left stale where filters divide a keyed table, changes to Java code that `upgrade` only samples, and a script's state that expires while a node is frozen.
+
+**These came from this round's fixes:**
+
+| Class | Bug | Why the fix stayed |
+|---|---|---|
+| A | If filters divide an `upsert-kafka` topic, a move to plan version 3 with `--keep-state` leaves earlier rows. | It was found at the very end, and has no case yet. |
+| C | At plan version 3, a filter stops for `sink.shared` though its input has the row. | The stop names the way on, and the old bug was a silent stale row. |
+| C | A Parquet map whose key is not UTF-8 stops an input that does not use it. Plan version 1 stops at a long repeated file. | Both used to give wrong rows. |
+| D | `upgrade` is slower with large libraries, and asks after any fix before a key that comes from state. | It used to accept a changed key. |
+| D | `try --code` of an unchanged script of 0.7.0 says that a filter's state differs. | That state is what mends the filter. |
+
+### Speed
+
+| Design | What it gave | Target |
+|---|---|---|
+| [Sources move before the commit](sources-move-before-the-commit.md) | On 30 nodes, moving sources idled 1.0 to 2.2% of the cores, against 17 to 19%. Output was not checked. | Under 3% |
+| [Slow machines, and moves that pay](slow-machines.md) | With one of 28 nodes at a twentieth, one noisy run kept 71%, and 40% if that was the leader. With one of eight at a tenth, p99 was 9.8 and 12.6 s. All were before the last changes. | 85%, and 10 s. **Neither is shown.** |
+| [Packets, credit and a slow server](packets-on-many-machines.md) | See [the table](where-the-time-goes.md). | 1.5 times 0.7.0 |
+| [Recording](recording-after-0.7.0.md) | It costs 18.2% on parcel-eta and 18.8% on visits, against 16.0 and 19.5%. A pair is uncertain by three points. | Three points less. **Missed.** |
+
+Short slow spells (K14) are not mended. Quiet timers are still listed in logs, since the risk to verdicts seemed too high for 15 to 60 ns.
+
+### The store's limits
+
+[Handovers wait for their leader](waiting-for-a-leader.md), [each server has a gate](one-gate-for-each-server.md), the store is judged before the nodes, and a full store deletes captures only while commits wait.
+Not built: the scenario of 12 nodes and 100 pipelines, a next leader that loads before the old one stops, a judgement of each server by itself, and a limit on verdicts in a minute. The fourth promise (K18 and K19) is untouched, and the fleet has not been run again.
+
+### Testers
+
+Each had 15 to 30 minutes.
+
+| Batch | Finds | From this round's fixes | Mended |
+|---|---|---|---|
+| The first landing's last mends | 7 | 5 | 7 |
+| Moves, credit, slow nodes and handovers | 1 | 1 | 1 |
+| Following keys, stored objects and hosted timers | 7 | 6 | 6 |
+| SQL, the lake and recording | 5 | 4 | 3 |
+| The gate, a full store and a script's clock | 2 | 0 | 1 |
+| The mends of keys, trials and triggers | 8 | 4 | 7 |
+
+None found a lost or doubled record, or a torn capture, in the speed work. It was tested on at most four nodes, and not with Kafka.
+**Nobody has tested the mends of the second, fourth, fifth and sixth batches,** nor the rule for slow nodes among 16 or more on real processes.
+
+They also read the changed tests. The Flink scenario of `faults/promises` had been eased, and is as it was again, though we have not run it. `GeneratedChangesTest` and `NarrowChainTest` had lost strictness in the first landing, and have it back.
+Still less strict: nothing shows that a store which stays too full records again, and the models of `EarlierRowsTest` and `UpsertOutputsTest` now set `sink.shared`.
+Nobody checked the changes to `RunningClockTest`, `ForeignFilesTest`, and the slow move in `TaskMovesTest`.
+
+### What went wrong in the work
+
+- **One option was added,** `sink.shared`. A tester agreed that Reprise can't know its answer, but showed one case in which it asks needlessly. Three cases of filters pass only with it. Delta tables, tar archives, Parquet text that is not UTF-8, Iceberg's legacy lists and lookups of nested keys are mended by refusals.
+- The product gained about 7,500 lines and lost 1,100. The manual has 79,000 words, and should have 74,000.
+- [Following keys](following-keys.md) needed two rounds of mends, and each round's tester found more. Expect a third.
+- The hang of `MovesTest` did not come again in over 400 runs under load, and is not explained.
+- Two tests of the simulation hold only for some seeds, so a change that shifts its draws can fail them. `PlacementTest.aPipelineWhoseLoadSwingsDoesNotKeepMoving` fails for 1 seed in 24. `AdaptingTest.keyedTasksStayOnASlowNodeIfTheirHeirsHaveNoRoom` failed for 16 in 20, before the policy of moves was changed. Each is deterministic at its own seed.
+- Tests that were never seen to fail: those of the gate and the upload queue, `FirstBacklogTest`, `MendedFileTest`, and those that their bugs' files name. The new cases of `KeptLinesIT` and `ForeignTablesIT` did not run ten times.
+- Notes that one lane left for another went unread, since no brief had named the place.
