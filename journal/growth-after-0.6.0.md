@@ -315,7 +315,7 @@ These ran at 72e2e6a5, after which only pages changed.
 
 ## The fourth landing
 
-It has fixes, the release's checks, [its figures](figures-of-0.7.0.md) and [a table of where the time goes](where-the-time-goes.md). No speed work was done.
+It has fixes, the release's checks, [its figures](figures-of-0.7.0.md) and [a table of where the time goes](where-the-time-went-in-0.7.0.md). No speed work was done.
 The third landing's tests had failed on another machine, in [five cases of `TornIT`](bugs/burst-of-tests-on-cold-brokers.md). We could not make that happen again, and removed its likeliest cause.
 
 ### What is open

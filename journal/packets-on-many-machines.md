@@ -58,7 +58,7 @@ With one record of credit at each of 128, chance stops it after about a dozen, s
 - **Rejected: a larger least credit, or credit by the consumer's speed.** Either lets slow records hold a barrier for a minute, or lets quick steps before a slow one multiply their queues.
 
 With hurrying alone, busy keys' queues of 64 KB were always short of credit, and packets rose again to 1,900 a second. So among 64 nodes a queue now holds 2 s of work, and its window is four times as large. That took a run from 152 s to 132 s, and waits for credit on its way from 9 points to about 2.
-Clusters of up to eight nodes have the queues that they had, and those of under 32 the ticks of a backlog. **The cost** is that a barrier can wait 2 s in each queue before a slow node, and that up to 16 MB can wait for one task.
+Clusters of up to eight nodes have the queues that they had, and in those of under 32 a backlog's ticks have not changed. **The cost** is that a barrier can wait 2 s in each queue before a slow node, and that up to 16 MB can wait for one task.
 
 ## The slowest server
 
@@ -78,5 +78,7 @@ The file itself can't move, so a very slow server still holds up publishing. **T
 ## What else was tried or seen
 
 - Leaving Amazon's SDK, its HTTP client and Jackson to the quick compiler changed nothing that we could see. They are about a fifth of the optimising compiler's work.
-- The 22 s between the end of the input and the last timers are now about 7. We changed nothing there, and suppose that they had been the slowest node's.
-- Publishing trails a backlog's commits by 5 to 10 s, and its last commit by about 2 s. We left it alone.
+- The 22 s between the end of the input and the last timers are now 5 to 15. We changed nothing there, and suppose that they are the slowest node's.
+- Publishing now trails a backlog's commits by 7 to 9 s, where it was 4.6, and its last commit by about 1 s. We left it alone.
+- Small clusters should be untouched by hurrying and the longer queues. In three pairs in turn on an idle machine, four nodes were 6, 14 and 10% slower with them, while one build's own runs differed by 23%. In three pairs of two nodes that ran at the same moment, time and CPU were within 1.5%. We found no cause, and take the first for noise, but did not prove that.
+- In one run, the background audit of an epoch of 512 tasks ended with code 3, which its JVM gives when its heap of 256 MB runs out. We did not look further.

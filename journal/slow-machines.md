@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 64 machines](where-the-time-goes.md), one very slow node held the pipeline to a quarter of its speed, and tasks moved at 41 of 45 barriers.
+[On 64 machines](where-the-time-went-in-0.7.0.md), one very slow node held the pipeline to a quarter of its speed, and tasks moved at 41 of 45 barriers.
 
 ## What was chosen
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A task that moved opened from the commit of its last barrier. A source so read nothing for as long as the slowest node's uploads took, and held event time back until the other sources had used up their lead. [On 64 machines](where-the-time-goes.md) that was 3 s, and it idled 17 of every 100 cores.
+A task that moved opened from the commit of its last barrier. A source so read nothing for as long as the slowest node's uploads took, and held event time back until the other sources had used up their lead. [On 64 machines](where-the-time-went-in-0.7.0.md) that was 3 s, and it idled 17 of every 100 cores.
 
 ## The design
 

@@ -1,100 +1,97 @@
 # Where the time goes
 
-**On 64 machines, parcel-eta took 4.5 times the limit at best, and its machines mostly waited.** Their tasks computed for 11% of the time. A second run met slower machines, and went at under a quarter of that speed.
+**On 64 machines, parcel-eta's backlog went 1.60, 1.08 and 1.39 times as fast as with 0.7.0. The target was 1.5 in each pair, so it is missed.** For most of the time that cores stood idle, they waited for one full node.
+[The table of 0.7.0](where-the-time-went-in-0.7.0.md) has the method, the size and the earlier figures.
+
+## Three pairs
+
+The runs were made in this order on the same 64 workers and 32 MinIO servers, of two cores each. Each had 960M scans, recorded everything with no gap, and had every line right. Ours is 50908d12 with [a patch that only takes notes](paths/timeline.patch), and 0.7.0 had no patch.
+The machines were virtual, and their traffic went through tunnels on their own cores. They were quicker than those of the earlier table, on which 0.7.0's code took 289 s.
+
+| Pair | 0.7.0 | Its moves, restarts | Now | Its moves, restarts | Times as fast | Taken by the hosts, in each |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 204 s | 24, 1 | **127 s** | 5, 0 | 1.60 | 5.7%, 6.5% |
+| 2 | 167 s | 25, 0 | **155 s** | 6, 0 | **1.08** | 6.9%, 7.1% |
+| 3 | 183 s | 27, 0 | **131 s** | 5, 0 | **1.39** | 7.5%, 6.5% |
+
+Earlier builds of this round took 164, 141, 107, 152, 132, 173 and 112 s on those machines, and only the first was checked. So chance is worth as much as any one change.
 
 ## The table
 
-The runs are of d25cf06f with [a patch that only takes notes](paths/timeline.patch), on 64 workers and 32 MinIO servers of two cores each. Everything was recorded, with no gap. Three figures in a cell are for half of the workers, 90%, and the last.
+Three figures in a cell are for half of the workers, 90%, and the last. The times above also count about 5 s in the client.
 
-| | parcel-eta | The same again | With a hot key | Live input |
-|---|---|---|---|---|
-| Input | 960M scans | The same | 320M scans, 15% at one depot | 5.4M events a second, on 200 GB of state |
-| **Time** | **289 s**, or 3.3M scans a second | **42% done** when stopped after 553 s | **189 s** | 248 s |
-| **The limit** | **64 s** by the store, 20 s by the workers | The same | **24 s** by that key's core | Not counted |
-| A record's wait: typical, slowest 1% | | | | **4.9 s, 30 s** |
-| Output | All lines right | Not checked | All lines right | All 459,776 sampled lines right |
-| Moves, restarts | 41, 0 | 75, 3 | 21, 0 | 41, 0 |
-| ***The job, in seconds since the cluster took it*** | | | | |
-| Tasks open | 2.8, 3.2, 3.6 | | 4.5, 5.1, 6.1 | |
-| Input read | 259, 261, 261 | | 168, 168, 169 | |
-| Last timers fired | 283, 283, 283 | | 177, 179, 179 | |
-| Last uploads done | 283, 284, 284 | | 181, 183, 184 | |
-| All published | 284 | | 184 | |
-| ***The median epoch, in seconds since its barrier*** | | | | |
-| Barrier reaches a node | 0.0, 0.0, 0.1 | 0.0, 0.0, 0.1 | 0.0, 0.1, 0.1 | 0.0, 0.1, 0.1 |
-| Its sources pass it | 0.0, 0.2, 0.4 | 0.0, 0.3, 0.7 | 0.1, 0.4, 0.7 | 0.1, 0.1, 0.3 |
-| Its last operator does | 0.6, 0.7, 0.7 | 0.9, 1.0, 1.4 | 1.0, 1.1, 1.2 | 0.6, 0.7, 0.8 |
-| State and output uploaded | 1.8, 2.5, 2.9 | 1.2, 1.5, 2.2 | 1.7, 2.1, 3.3 | 0.8, 1.0, 1.3 |
-| Logs landed | 2.3, 3.2, 4.3 | 1.4, 1.9, 2.7 | 1.9, 2.4, 3.5 | 0.9, 1.2, 1.5 |
-| Committed; published | 3.0; 7.6 | 2.4; 5.3 | 3.4; 6.7 | 1.7; 3.1 |
-| ***The workers' cores until 90% had finished, in percent*** | | | | |
-| Computing: tasks | 11 | 6 | 8 | 15 |
-| Computing: compilers, state's files, the rest of the node | 12 | 6 | 13 | 6 |
-| Sending: the node, and the network's tunnel | 9 + 10 | 10 + 9 | 9 + 9 | 11 + 10 |
-| The machine's other programs and kernel threads | 12 | 12 | 11 | 15 |
-| Waiting for the disk | 0.1 | 0.0 | 0.0 | 0.3 |
-| Taken by the hosts | 11 | 15 | 13 | 13 |
-| Idle | 39 | 48 | 41 | 34 |
-| ***Cores with no task to run, in percent, and what for*** | **70** | **83** | **77** | **59** |
-| A task that was moving | 21 | 11 | 14 | 2 |
-| A task on a node that was full or paused | 18 | 18 | 18 | 12 |
-| Batches or credit on their way | 12 | 36 | 23 | 1 |
-| One task, beside a spare core | 4 | 4 | 5 | 2 |
-| Others' barriers | 3 | 8 | 6 | 4 |
-| Input, or its end | 5 | 0 | 6 | 32 |
-| ***The last to finish an epoch's tasks, against the median worker*** | | | | |
-| Its time for an event | 1.7 times | 6.7 times | 6.0 times | 1.5 times |
-| Its work | 0.8 times | 0.5 times | 0.4 times | 0.8 times |
-| Taken by its host | 38% | 51% | 45% | 28% |
+| | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| **Time, and as a multiple of the limit of 47 s** | **127 s, 2.7** | **155 s, 3.3** | **131 s, 2.8** |
+| Bytes a scan to the store: output, logs, state | 137, 98, 104 | 137, 99, 104 | 137, 99, 84 |
+| ***The job, in seconds since the cluster took it*** | | | |
+| Tasks open | 2.6, 3.1, 3.6 | 3.2, 3.8, 4.4 | 2.9, 3.3, 3.7 |
+| Input read | 105, 106, 106 | 131, 132, 133 | 111, 112, 112 |
+| Last timers fired | 118, 118, 118 | 148, 148, 148 | 119, 119, 120 |
+| Last uploads done | 120, 120, 121 | 148, 148, 150 | 122, 124, 125 |
+| All published | 122 | 151 | 126 |
+| ***The median epoch, in seconds since its barrier*** | | | |
+| Its sources pass it | 0.1, 0.5, 0.7 | 0.1, 0.5, 0.8 | 0.1, 0.4, 0.7 |
+| Its last operator does | 0.9, 1.0, 1.0 | 1.0, 1.1, 1.2 | 1.0, 1.1, 1.2 |
+| State and output uploaded | 2.6, 3.4, 4.8 | 2.4, 3.6, 4.3 | 2.5, 3.3, 3.7 |
+| Logs landed | 3.2, 4.5, 5.6 | 3.0, 4.4, 5.5 | 2.7, 4.0, 5.9 |
+| Committed; published | 5.0; 11.8 | 4.8; 13.5 | 4.2; 13.4 |
+| ***The workers' cores until 90% had finished, in percent*** | | | |
+| Computing: tasks | 16 | 14 | 16 |
+| Computing: compilers, state's files, the rest of the node | 17 | 16 | 16 |
+| Sending: the node, and the network's tunnel | 7 + 8 | 7 + 8 | 7 + 8 |
+| The machine's other programs and kernel threads | 11 | 11 | 11 |
+| Waiting for the disk | 0.1 | 0.1 | 0.0 |
+| Taken by the hosts | 7 | 7 | 7 |
+| Idle | 36 | 40 | 38 |
+| ***Cores with no task to run, in percent, and what for*** | **54** | **59** | **56** |
+| A task on a node that was full or paused | 33 | 37 | 35 |
+| The end of the input | 6 | 8 | 3 |
+| A task that was moving | 2 | 4 | 7 |
+| Checkpoints and timers | 8 | 3 | 3 |
+| Others' barriers | 2 | 3 | 3 |
+| Batches or credit on their way | 2 | 2 | 2 |
+| ***The worker most waited for, against the median*** | | | |
+| Its time for an event | 1.4 times | 2.2 times | 7.1 times, before it was left |
+| Its work | 1.1 times | 0.8 times | 0.1 times |
+| Taken by its host | 13% | 20% | 17% |
+| The servers' cores, busy | 46% | 40% | 43% |
 
-The second column's epochs and shares are of its last five minutes. The kernel counts programs and cores apart, so the shares add up to a little over 100. Lesser causes of waits are left out.
-
-## The size
-
-We asked what 64 separate machines wait for, since [32 had kept only 60% of their speed](separate-machines-after-0.6.0.md#thirty-two-machines) and nodes on one machine share a memory bus and a loopback. The largest pipeline that we aim at has 64 machines, 5M events a second and 10 TB. These had disks for only 200 GB of that.
-They were virtual, their traffic went through tunnels on their own cores, and their clocks differed by up to 0.1 s. Hosts took from 1% to 58% of a machine's time, and that changed between runs. Each figure is one run.
-
-parcel-eta had 128 tasks an operator and epochs of 10 s. Its input spans 25 minutes, so every timer of a stalled parcel fired at the end. The live run used `bench/outage.py`'s pipeline, with 2% of its events on one key, at 70% of its peak of 9.0M a second less what the hosts took.
+LIVE
 
 ## The limit
 
-| Part | How it was counted | Least time |
-|---|---|---|
-| The workers | Alone on a machine, the tasks took 2,150 ns a scan. Of 19,339 samples, 51% were in reading, parsing, the user's code, state and printing, which is 1,100 ns. A ring of all 64 sent 171 MB/s each, at 6.4 ns for a byte sent and received. We charge that for the 63 bytes a scan that a cluster of four received at the least, and half of it for 273 bytes to the store. The hosts left 114 cores. | 20 s |
-| The store | A lone worker sent it 273 bytes a scan: 137 of output, 91 of logs, and state. The servers used 14 ns a byte, and the hosts left them 58 cores. | 64 s |
-| The hot key | Its 48M scans take one core about 500 ns each. | 24 s |
-
-One machine alone took 48 s for its 15M scans. As sixteen clusters of four, all at once, they took 101 to 166 s, so **each of 64 kept 43% of that speed.** This flatters us, since those clusters loaded the store so that publishing ended up to 21 s late.
+The store is still the limit. A lone worker sent it 273 bytes a scan, which we did not measure again. These servers used 10.5 ns a byte, and the hosts left them 59 cores, so it is **47 s**. The earlier servers used 14 ns, which gave 64 s, and against that the runs took 2.0 to 2.4 times the limit.
+For spans of 4 s, runs of this round reached 20 to 25M scans a second with the servers 70 to 90% busy. That is about the limit's pace.
 
 ## Why the last were last
 
-**They were slower machines, and had less work than the others.** The job has no tail of its own: all end within a second, because all have waited for the slowest throughout. In the first run, the two most waited for lost 45% of their time to their hosts, took three times as long for an event, and still had half a share of the work.
-The hot key's machine was waited for only a quarter as much as one slow machine. Uploads were the exception in the first run: the last one came from an ordinary worker, and we did not time each server.
+The job has no tail of its own, since all wait for the slowest throughout. **The slowest is another machine every 10 to 20 s.** The five most waited for in a run took from 1.4 to 10 times as long for an event as the median. Those that were slow from the start were left after 20 to 35 s.
+Some were last because they had more work. The tasks of a node that is left go to their heirs, however slow those are. In pair 2 two such heirs, which took 1.4 and 2.2 times as long, held the pace to 3 to 9M scans a second for 40 s. In an earlier run one node was given six more sources at once.
 
-Under live input, half of the sources were within 0.1 s of their input and 90% within 1 s, but **the last was 16 s behind**. It was waiting for credit 70% of the time, while a third of the cores had no input. The run began about 20 s behind, and the worst wait was still 15 to 36 s in most later spans of 10 s.
+## What each change gained
 
-## What to do next, and what stands in the way
+Each figure is one run or one model. No change was timed alone on the final build.
 
-The machines mostly waited, so coordination comes first.
+| Change | By itself |
+|---|---|
+| [Fewer moves](slow-machines.md) | With none at all, 512M scans took 99 s in place of 132. Now 5 or 6 barriers move tasks, in place of 24 to 27. |
+| [Sources move before the commit](sources-move-before-the-commit.md) | Waits for moving sources fell from 20 points of the cores to under 1, together with fewer moves. |
+| [Ticks of 128 ms](packets-on-many-machines.md#ticks) | They saved a tenth of the cores and a quarter of the tasks' time, but no seconds until the next row's changes. |
+| [Loans of credit, and hurried links](packets-on-many-machines.md#the-crawl) | With those ticks, a start took 9 s in place of 24, and crawls of up to 35 s after a stall ended. |
+| Longer queues | 132 s in place of 152, and waits for credit on its way fell from 9 points to 2. |
+| [Avoiding a slow server](packets-on-many-machines.md#the-slowest-server) | Not shown. |
+| Cheaper logs | They fell from 110 bytes a scan to 99. |
 
-| Change | What stands in the way | The measurement |
+## What stands in the way
+
+| Obstacle | The measurement | What to try |
 |---|---|---|
-| 1. Keep a very slow machine out | Every task sends to every other, so one slow task stops all sources. Moves leave such a node some tasks, and a sick one comes back. | In the second run, one node took 20 times as long for an event. It was found sick four times, and let back three times. It and one other caused 19 of the 83 points. |
-| 2. Move a source without stopping it | It reads nothing from the barrier until the commit, 3 s later, and holds event time back. The others use up their lead, and wait. | Tasks moved at 41 of 45 barriers. Sources were between nodes for 11% of the time, which caused 17 of the 70 points. |
-| 3. Give credit to the source that is furthest behind | A producer stops for any one consumer's credit. We guess that credit, which is earned by recent work, shrinks just when a few sources must catch up. | In the second run, the hindmost source waited for credit 95% of the time, and keyed tasks had no input for 87 to 94% of it. |
-| 4. Send fewer messages | The cost of sending does not follow the bytes. We did not count the messages. | The network's threads took 3.3 µs a scan, against 0.5 in a cluster of four. They took the same 9% of the cores in the second run, for a third of the bytes. |
-| 5. Don't take a slow host for slow records | The restart that follows holds every queue short for 36 epochs. | It happened five times, three of them before the live run's load. Each of those three then handled under 9M events in 44 to 53 s, which is a second's work. |
-
-Then each machine must do less. Even with no waiting, the busy time of the first run would take about 160 s. The servers received about 410 bytes a scan, where a lone worker sent them 273.
-
-Two easy changes did not help. Neither run's output was checked, and the hosts took a little more than in the first run.
-
-| Change, by a switch in the patch | Time | What happened |
-|---|---|---|
-| No moves to even out loads (`-Dstill=true`) | 483 s, with one restart | Waits for moves went, and those for batches, credit and full nodes rose from 28 points to 61. |
-| Four times the lead and the least credit (`-Dlead=4 -Dcredit=4`) | 327 s | Waits for the lead fell from 33 points to 13, and those for credit and for the end of the input rose nearly as much. |
-
-Three nodes that were found sick also restarted the live pipeline while its state was being written, and two restarted the second run. No fault was made on purpose.
+| Every task waits for the slowest node, and that keeps changing | It idles 33 to 37% of the cores. The mean pace is 7 to 9M scans a second, and the best 4 s have 18 to 21M. | Give a left node's tasks to the quickest nodes, one each. Let a quick node read part of a slow one's input. |
+| A keyed task that moves stops everything until its commit | Commits take 4 to 5 s, and up to 15. One such stop took 8 s in pair 3. | Open it from its old node's memory. |
+| The start | The first 20 s handle about 55M scans, while compilers take a fifth of the cores. | Keep compiled code across processes. |
+| The end | 15 to 18 s pass after the input, half of them or more for timers. | |
+| Bytes are dear here | The tunnel and its kernel work take as much as the tasks. | A real network may not have this cost. |
 
 ## Making it again
 
@@ -109,4 +106,4 @@ bench/timeline/table.py DIR wide-0-node.log        # for the live run, add the t
 bench/timeline/samples.py FILE.jfr...              # JFR's samples of a run on one machine
 ```
 
-The live run's workers had `--memory 2g --disk 14g`. The patch notes what every task is doing each 47 ms, for 0.1% of the cores. `table.py` follows each stopped source to the task that it waits for, and that one to the next.
+The live run's workers had `--memory 2g --disk 14g`. The patch notes what every task is doing each 47 ms, for 0.1% of the cores. With `-Dcalls=true` it also notes each request to the store. `table.py` follows each stopped source to the task that it waits for, and that one to the next.

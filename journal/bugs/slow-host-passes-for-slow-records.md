@@ -1,6 +1,6 @@
 # A slow host passed for slow records
 
-**Found by** a model, in [the runs on 64 machines](../where-the-time-goes.md), where it happened five times.
+**Found by** a model, in [the runs on 64 machines](../where-the-time-went-in-0.7.0.md), where it happened five times.
 
 **How it showed.** A node whose host took most of its time reported that its records had proved slow. The pipeline restarted, and held every queue short for 36 epochs. Three such restarts each handled a second's work in about 50 s.
 

@@ -1,6 +1,6 @@
 # One slow machine set a whole pipeline's pace
 
-**Found by** a model, in [the runs on 64 machines](../where-the-time-goes.md), and earlier by a tester of spare nodes.
+**Found by** a model, in [the runs on 64 machines](../where-the-time-went-in-0.7.0.md), and earlier by a tester of spare nodes.
 
 **How it showed.** One node took 20 times as long for an event, and the pipeline went at under a quarter of its speed. The node was found sick four times and let back three times. Elsewhere, a pipeline stayed behind on a slow node beside an idle one.
 
