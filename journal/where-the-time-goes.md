@@ -57,7 +57,17 @@ Three figures in a cell are for half of the workers, 90%, and the last. The time
 | Taken by its host | 13% | 20% | 17% |
 | The servers' cores, busy | 46% | 40% | 43% |
 
-LIVE
+## Live input
+
+**The target of 10 s at p99 under 70% load is missed in both runs, and the final build's run was worse than 0.7.0's 30 s.** Each held its load for 240 s on 200 GB of state, with no restart. The load follows a peak that is timed over only about 30 s.
+
+| Build | Peak, and 70% of it, in millions a second | A record's wait: typical, slowest 1% | What happened | Output |
+|---|---|---|---|---|
+| 8b976552 | 13.7, 9.6 | 2.6 s, **23 s** | It began 37 s behind, after a task moved while merges filled the servers. In the last 190 s the worst wait was 5 s. | All 654,080 sampled lines right |
+| 50908d12 | 16.8, 11.8 | **47 s, 117 s** | It did not keep up, and the worst wait was 197 s. It showed 8.5M of each second's events. Tasks moved at about 15 barriers, and the leader was handed over at least three times. | The run was ended before its check |
+
+The load is lowered by what the hosts take, which was about 7%. We did not find why the second run fell behind. Its load was a quarter higher, and over twice that of 0.7.0's run, so it may simply be more than these machines can keep up.
+
 
 ## The limit
 
