@@ -106,7 +106,7 @@ It has the round's speed work and the verdicts of sickness, with two lanes on lo
 
 ### What is open
 
-The known issues have 33 rows of class A, 5 of B, 20 of C and 33 of D. Of those, 35 have no case, and 19 of these are of class A.
+The known issues have 33 rows of class A, 5 of B, 20 of C and 34 of D. Of those, 36 have no case, and 19 of these are of class A.
 The worst are silent: a row that is lost or left stale where filters divide a keyed table, changes to Java code that `upgrade` only samples, and a script's state that expires while a node is frozen.
 
 **These came from this round's fixes:**
@@ -125,9 +125,10 @@ The worst are silent: a row that is lost or left stale where filters divide a ke
 |---|---|---|
 | [Sources move before the commit](sources-move-before-the-commit.md) | On 30 nodes, moving sources idled 1.0 to 2.2% of the cores, against 17 to 19%. Output was not checked. | Under 3% |
 | [Slow machines, and moves that pay](slow-machines.md) | With one of 28 nodes at a twentieth, one noisy run kept 71%, and 40% if that was the leader. With one of eight at a tenth, p99 was 9.8 and 12.6 s. All were before the last changes. | 85%, and 10 s. **Neither is shown.** |
-| [Packets, credit and a slow server](packets-on-many-machines.md) | See [the table](where-the-time-goes.md). | 1.5 times 0.7.0 |
+| [Packets, credit and a slow server](packets-on-many-machines.md) | With all the rest, [64 machines](where-the-time-goes.md) went 1.60, 1.08 and 1.39 times as fast as with 0.7.0. Live input waited 23 s at p99 on one build, and 117 s on the last, whose load was higher. | 1.5 times in each pair, and 10 s. **Both are missed.** |
 | [Recording](recording-after-0.7.0.md) | It costs 18.2% on parcel-eta and 18.8% on visits, against 16.0 and 19.5%. A pair is uncertain by three points. | Three points less. **Missed.** |
 
+Four nodes on one machine were 6 to 14% slower with the new credit in three noisy pairs, and two nodes at the same moment were within 1.5%. That is not settled. The frame that hurries a link is not in the cluster's simulation.
 Short slow spells (K14) are not mended. Quiet timers are still listed in logs, since the risk to verdicts seemed too high for 15 to 60 ns.
 
 ### The store's limits
@@ -154,6 +155,13 @@ None found a lost or doubled record, or a torn capture, in the speed work. It wa
 They also read the changed tests. The Flink scenario of `faults/promises` had been eased, and is as it was again, though we have not run it. `GeneratedChangesTest` and `NarrowChainTest` had lost strictness in the first landing, and have it back.
 Still less strict: nothing shows that a store which stays too full records again, and the models of `EarlierRowsTest` and `UpsertOutputsTest` now set `sink.shared`.
 Nobody checked the changes to `RunningClockTest`, `ForeignFilesTest`, and the slow move in `TaskMovesTest`.
+
+### Checks
+
+- `faults/run` was not run whole. Its rounds 1 to 4 held every promise at 070a193b7, with 88 faults and 784 moves.
+- In round 5, at f647076cf, a paused node ended by itself. The shell that had started the campaign in the background ended in that second, and the kernel then sends a stopped process `SIGHUP` and `SIGCONT`. We showed that with two small programs. It may explain earlier signals that nobody owned, too. **Start a campaign with `setsid`.**
+- Of the 85 scripts that are starred or are about limits and moves, 83 are right at f647076cf. The others are known issues: a command that gives up on a living cluster, and the threads of moved tasks. We did not run their controls.
+- `faults/run pressure`, `faults/promises` and the guards were not run.
 
 ### What went wrong in the work
 
