@@ -5,6 +5,8 @@ import re
 import judge
 import record
 import shop
+import strict
+from run import iso
 
 
 def middle(events, **fields):
@@ -241,6 +243,131 @@ SPOILS += [
     ("hide that state is beyond the disk", "BEYOND_DISK", silence("fullestDisk", kind="pipeline", blob=3000)),
 ]
 
+
+def rewrite(commands, change):
+    """Passes each object that the commands printed through `change`."""
+    for command in commands:
+        command["out"] = "".join(json.dumps(change(it)) + "\n" for it in record.answers(command))
+
+
+def listings(events):
+    """The listings of one pipeline's captures, and the epochs of the last."""
+    last = middle(events, does="captures", final=True)
+    return [it for it in events if it.get("does") == "captures" and it["label"] == last["label"]], record.answers(last)
+
+
+def calm_epoch(events):
+    """A listed epoch, and its pipeline's listings. The faults and commands that could excuse something there are taken out."""
+    own, rows = listings(events)
+    pairs = [(before, it) for before, it in zip(rows, rows[1:]) if before["status"] == it["status"] == "listed" and before["attempt"] == it["attempt"]]
+    before, row = pairs[len(pairs) // 2]
+    start, end = judge.seconds(before["start"]), judge.seconds(row["end"])
+    events[:] = [it for it in events if not ((it["kind"] in ("fault", "excuse") or it["kind"] == "command" and it["args"][0] in strict.RESTARTING)
+                                             and it["t"] < end + 25 and it["end"] > start - 70)]
+    return own, row
+
+
+def fault(what, nodes, start, end, **more):
+    return dict(kind="fault", what=what, nodes=nodes, t=start, end=end, **more)
+
+
+def gaps_after(count, what, nodes=("node0",), **more):
+    """Makes gaps of that many epochs in a row, during one fault."""
+    def spoil(events):
+        own, row = calm_epoch(events)
+        lost = [it for it in listings(events)[1] if it["epoch"] <= row["epoch"]][-count:]
+        events.append(fault(what, list(nodes), judge.seconds(lost[0]["start"]), judge.seconds(row["end"]), **more))
+        rewrite(own, lambda it: {**it, "status": "gap", "gaps": {"post": "lost"}} if lost[0]["epoch"] <= it["epoch"] <= row["epoch"] else it)
+    return spoil
+
+
+def restart_for(what=None):
+    def spoil(events):
+        own, row = calm_epoch(events)
+        events.extend([fault(what, [], judge.seconds(row["start"]), judge.seconds(row["end"]), planned=True)] * bool(what))
+        rewrite(own, lambda it: {**it, "attempt": it["attempt"] + 100} if it["epoch"] >= row["epoch"] else it)
+    return spoil
+
+
+def wait_for_paused_node(events):
+    own, row = calm_epoch(events)
+    if not 0 < (middle(events, kind="pipeline", label=own[0]["label"]).get("live") or 0) <= 2:
+        raise IndexError("live")
+    start = judge.seconds(row["start"])
+    events.append(fault("long pause", ["node0"], start, start + 12))
+    rewrite(own, lambda it: {**it, "end": iso(judge.seconds(it["end"]) + 12)} if it["epoch"] >= row["epoch"] else it)
+
+
+def late_status(events):
+    """The last answer of `status` about a pipeline, given after some of its output was seen."""
+    first = [it for it in events if it["kind"] == "output"][0]
+    return [it for it in events if it.get("does") == "status" and it["label"] == first["label"] and it["t"] > first["t"] and '"sourceRecords"' in it["out"]][-1]
+
+
+def miscount(by):
+    def spoil(events):
+        command = late_status(events)
+        if not judge.judge(events).counts["COUNTS"]:
+            raise IndexError("COUNTS")
+        rewrite([it for it in events if it.get("does") == "status" and it["label"] == command["label"]],
+                lambda it: {**it, "sourceRecords": it.get("sourceRecords", 0) + by})
+    return spoil
+
+
+def end_search_early(large=True, says=True, aimed=True):
+    """Has a search end at a true copy of its line in the next epoch. That is sound only with all three conditions."""
+    def spoil(events):
+        search = middle(events, does="find")
+        own = [it for it in events if it["kind"] == "output" and it["label"] == search["label"]]
+        if not large and sum(len(line) + 1 for it in own for line in it["lines"]) > judge.READ_THROUGH_BYTES:
+            raise IndexError("small")
+        match = [it for it in record.answers(search) if it["epoch"] == search["epoch"]][0]
+        file = [it for it in own if it["output"] == match["output"] and epoch_of(it) > search["epoch"]][0]
+        file["lines"].append(search["line"])
+        events.extend([{**file, "output": "padding", "folder": "padding", "lines": ["x" * judge.READ_THROUGH_BYTES]}] * large)
+        events.append({**search, "aimed": True, **({} if aimed else {"out": "", "code": 1})})
+        search.update(out=json.dumps({**match, "epoch": epoch_of(file)}), err="the search ended there" * says)
+    return spoil
+
+
+def epoch_of(file):
+    return int(judge.FILE_NAME.match(file["name"])[2])
+
+
+def find_unpublished(events):
+    search = middle(events, does="find")
+    search["out"] += json.dumps({**record.answers(search)[0], "line": search["line"] + " "}) + "\n"
+
+
+# These fit a record of any pipeline.
+COMMON_SPOILS = [
+    ("lose three captures to one kill", "STRICT_GAPS", gaps_after(3, "kill")),
+    ("lose a capture while the store is away", "STRICT_GAPS", gaps_after(1, "store away", nodes=[])),
+    ("lose a capture while one node lacks the store", "STRICT_GAPS", gaps_after(1, "store lost to one node")),
+    ("lose a capture to a planned restart", "STRICT_GAPS", gaps_after(1, "planned drain", nodes=[], planned=True)),
+    ("restart for nothing", "NO_IDLE_RESTART", restart_for()),
+    ("restart for a drain", "NO_IDLE_RESTART", restart_for("planned drain")),
+    ("wait 12 s for a paused node", "GETS_ROUND_SOON", wait_for_paused_node),
+    ("count a record twice", "COUNTS", miscount(1)),
+    ("leave a record uncounted", "COUNTS", miscount(-1)),
+    ("give an old status", "FRESH_STATUS", lambda it: rewrite([late_status(it)], lambda status: {**status, "epoch": 0})),
+    ("fail a drain", "DRAINS", lambda it: middle(it, kind="command", check="DRAINS").update(code=4)),
+    ("give a drained node work", "DRAINS", deny("DRAINS")),
+    ("hold an output up for a node", "GETS_ROUND", deny("GETS_ROUND")),
+    ("commit nothing after a fault", "RECOVERS", deny("RECOVERS")),
+    ("find nothing", "FINDS", lambda it: middle(it, does="find").update(out="")),
+    ("find a line that was not published", "FINDS", find_unpublished),
+    ("end a search early in a small output", "FINDS", end_search_early(large=False)),
+    ("end a search early in silence", "FINDS", end_search_early(says=False)),
+    ("miss a line in the search that is aimed at it", "FINDS", end_search_early(aimed=False)),
+]
+
+# What these do is allowed, so their checks must have no complaint.
+SOUND_CHANGES = [
+    ("lose two captures to one kill", "STRICT_GAPS", gaps_after(2, "kill")),
+    ("end a search at the newest copy of its line", "FINDS", end_search_early()),
+]
+
 SHOP_SPOILS = FAULT_SPOILS + [
     ("drop an event", "EXACTLY_ONCE", edit("paid", '"id"')),
     *((f"drop a retraction of {output}", "CHANGE_STREAMS", edit(output, '"op":"d"')) for output in ["bands", "joined", "strangers"]),
@@ -259,7 +386,7 @@ def run(path, only):
     events = record.load(path)
     spoils = SHOP_SPOILS if any("script" in it for it in events) else MARKET_SPOILS if any("inputs" in it for it in events) else SPOILS
     before, sound = judge.judge(events).broken, True
-    for name, check, spoil in [it for it in spoils if not only or it[1] in only]:
+    for name, check, spoil in [it for it in spoils + COMMON_SPOILS + SOUND_CHANGES if not only or it[1] in only]:
         events = record.load(path)
         try:
             spoil(events)
@@ -267,6 +394,10 @@ def run(path, only):
             print(f"skipped  {name}: this record has none")
             continue
         new = [text for text in judge.judge(events).broken[check] if text not in before.get(check, [])]
+        if (name, check, spoil) in SOUND_CHANGES:
+            sound &= not new
+            print(f"REFUSED  {name}: {check}: {new[0][:150]}" if new else f"allowed  {name}", flush=True)
+            continue
         sound &= bool(new)
         print(f"noticed  {name}: {check}: {new[0][:150]}" if new else f"MISSED   {name}", flush=True)
     return sound
