@@ -556,16 +556,17 @@ public final class ClusterClient implements AutoCloseable {
     return new Request.Purge(name, from.toEpochMilli(), end);
   }
 
-  /** A fork that was interrupted leaves copies of state under a name that no leader sweeps. */
+  /** A fork that was interrupted leaves its code and state under a name that no leader sweeps. */
   private void deleteLeftovers(String name) throws IOException {
     if (isTaken(name)) {
       return;
     }
-    List<Store.Listed> copies = store.list(Layout.data(name, 0, 0), "");
+    List<Store.Listed> copies = new ArrayList<>(store.list(Layout.data(name, 0, 0), ""));
+    copies.addAll(store.list(Layout.jars(name), ""));
     if (!copies.isEmpty() && !isTaken(name)) {
       Parallel.forEach(Thread::startVirtualThread, copies, it -> store.delete(it.name()));
       throw new IllegalArgumentException(
-          "no pipeline is called '%s', but an interrupted fork had left %d objects of state under that name, which are now deleted"
+          "no pipeline is called '%s', but an interrupted command had left %d objects under that name, which are now deleted"
               .formatted(name, copies.size()));
     }
   }

@@ -2,8 +2,13 @@ package dev.reprise.client;
 
 import dev.reprise.api.connect.Source;
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.FolderUrl;
+import dev.reprise.connect.source.OverwrittenFiles;
 import dev.reprise.protocol.Member;
 import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -12,19 +17,23 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has a node check that an input can go on from some cursors, and given its {@code planned}
  * partitions, that it skips nothing.
+ *
+ * @param readings for a bounded folder, whose planned files must still have what was read
  */
 public record CursorSurvey(
     String pipeline,
     String input,
     String url,
     Map<String, Source.Cursor> cursors,
-    @Nullable List<Source.Partition> planned) {
+    @Nullable List<Source.Partition> planned,
+    OverwrittenFiles.@Nullable Readings readings) {
   /** No other kind of query starts with it. */
   private static final byte MARK = '^';
 
@@ -59,6 +68,9 @@ public record CursorSurvey(
    */
   public Answer answer() {
     try {
+      if (readings != null) {
+        return answerOfFiles(readings);
+      }
       new Connectors(pipeline).checkCursors(input, url, cursors, planned);
       return new Answer(null);
     } catch (IOException e) {
@@ -69,10 +81,26 @@ public record CursorSurvey(
     }
   }
 
+  private Answer answerOfFiles(OverwrittenFiles.Readings read) throws IOException {
+    try (Store folder = Stores.open(FolderUrl.parse(url).folder())) {
+      Set<String> gone =
+          OverwrittenFiles.among(
+              Objects.requireNonNull(planned), read, folder, FolderUrl.files(url));
+      gone.removeAll(FolderUrl.lost(url));
+      return new Answer(gone.isEmpty() ? null : "it " + RereadCheck.lacks(gone));
+    }
+  }
+
+  /** If no node is new enough to compare files, the command does. */
   void check(ClusterClient client) throws IOException {
-    List<Member> able = FamilyCall.ableNodes(client.overview());
+    List<Member> able =
+        readings == null
+            ? FamilyCall.ableNodes(client.overview())
+            : FamilyCall.ableNodes(client.overview(), Gate.ACCOUNTED_FILES.level());
     String refusal =
-        able.isEmpty() ? null : Surveys.ask(client, able, MARK, this, Answer.class).refusal;
+        !able.isEmpty()
+            ? Surveys.ask(client, able, MARK, this, Answer.class).refusal
+            : readings == null ? null : answer().refusal;
     if (refusal != null) {
       throw new IllegalArgumentException("input '%s': %s".formatted(input, refusal));
     }

@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
  * creates the next of its family's numbered notes. Of two that would write to one place, the second
  * then meets the first. The number also gives the fork attempts, and so ids of records, of its own.
  * A step back to new places joins the same line.
+ *
+ * <p>A command may be suspended for any time, so a note counts for as long as its request could
+ * still be granted: a fork's until {@code purge} has deleted its code, and a step back's until the
+ * pipeline has another version.
  */
 final class ForkClaim {
-  /** By then, a command that has made a note has either reached a leader or given up. */
-  private static final Duration LASTS = Duration.ofMinutes(10);
+  /** For how long the note of a step back counts that release 0.7.0 or an earlier one made. */
+  private static final Duration OLD_STEP_BACK = Duration.ofMinutes(10);
 
   /** The one line of the pipelines whose family is not known, as any two may be relatives. */
   private static final String OF_NO_FAMILY = "cluster/forks/";
@@ -39,6 +43,7 @@ final class ForkClaim {
    * {@code outputs} is emptied once its command is over, since a number must not become free.
    *
    * @param origin the pipeline that is forked, if it has no family
+   * @param version the request that made the version which is to step back
    */
   record Note(
       String fork,
@@ -46,7 +51,8 @@ final class ForkClaim {
       List<String> outputs,
       long madeMillis,
       @Nullable String origin,
-      boolean stepsBack) {}
+      boolean stepsBack,
+      @Nullable String version) {}
 
   /** Its result is the number of the fork's note. */
   record Take(
@@ -62,7 +68,8 @@ final class ForkClaim {
               outputs,
               System.currentTimeMillis(),
               notes.equals(OF_NO_FAMILY) ? origin : null,
-              pipeline.equals(origin));
+              pipeline.equals(origin),
+              new Manifest(store, origin).read().version().request());
       for (long number = 1; ; number++) {
         String name = notes + Layout.number(number);
         Note earlier = read(store, name);
@@ -75,12 +82,15 @@ final class ForkClaim {
         }
         if (!republish && bars(store, earlier, own)) {
           throw new IllegalArgumentException(
-              "%s, and would write the same records to the same place. Give each output another place with --out NAME=URL, or allow that with --republish. If that command was interrupted, repeat it under the same name, or wait %d minutes"
+              "%s, and would write the same records to the same place. Give each output another place with --out NAME=URL, or allow that with --republish. If that command was interrupted, %s"
                   .formatted(
                       earlier.stepsBack
                           ? earlier.fork + " is stepping back"
                           : "the fork " + earlier.fork + " is being started",
-                      LASTS.toMinutes()));
+                      earlier.stepsBack
+                          ? "repeat it, or upgrade that pipeline"
+                          : "repeat it under the same name, or run `reprise purge %s --all`"
+                              .formatted(earlier.fork)));
         }
       }
     }
@@ -95,7 +105,8 @@ final class ForkClaim {
       if (own != null && own.fork.equals(pipeline) && own.request.equals(request)) {
         store.put(
             name,
-            ByteBuffer.wrap(Json.bytes(new Note(pipeline, request, List.of(), 0, null, false))));
+            ByteBuffer.wrap(
+                Json.bytes(new Note(pipeline, request, List.of(), 0, null, false, null))));
       }
       return 0;
     }
@@ -145,12 +156,33 @@ final class ForkClaim {
   private static boolean bars(Store store, Note earlier, Note own) throws IOException {
     return !earlier.fork.equals(own.fork)
         && Objects.equals(earlier.origin, own.origin)
-        && own.madeMillis - earlier.madeMillis < LASTS.toMillis()
         && earlier.outputs.stream()
             .map(OutputPlaces::locate)
             .anyMatch(it -> own.outputs.stream().map(OutputPlaces::locate).anyMatch(it::mayBe))
-        && (earlier.stepsBack
-            || new Manifest(store, earlier.fork).read().state() == History.State.ABSENT);
+        && mayBeGranted(store, earlier);
+  }
+
+  private static boolean mayBeGranted(Store store, Note note) throws IOException {
+    History its = new Manifest(store, note.fork).read();
+    boolean absent = its.state() == History.State.ABSENT;
+    if (!note.stepsBack) {
+      return absent && hasCode(store, note.fork, note.request);
+    } else if (note.version == null) {
+      return System.currentTimeMillis() - note.madeMillis < OLD_STEP_BACK.toMillis();
+    }
+    return !absent && !its.ended() && its.version().request().equals(note.version);
+  }
+
+  private static boolean hasCode(Store store, String fork, String request) throws IOException {
+    return store.list(Layout.jars(fork), "").stream().anyMatch(it -> it.name().contains(request));
+  }
+
+  /** Throws if a fork's claim has been taken away. */
+  void checkStands(Store store) throws IOException {
+    if (!hasCode(store, taken.pipeline, taken.request)) {
+      throw new IllegalArgumentException(
+          taken.pipeline + " was purged while it was being forked, so it was not started");
+    }
   }
 
   /**

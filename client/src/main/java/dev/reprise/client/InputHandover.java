@@ -85,7 +85,8 @@ final class InputHandover {
           && UpgradeCheck.isSameInput(
               start.version().submission().inputs().getOrDefault(input.getKey(), input.getValue()),
               input.getValue())) {
-        new CursorSurvey(job.name(), input.getKey(), input.getValue(), cursors, null).check(client);
+        new CursorSurvey(job.name(), input.getKey(), input.getValue(), cursors, null, null)
+            .check(client);
       }
     }
   }

@@ -22,6 +22,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,14 +70,11 @@ final class RereadCheck {
         List<Plan.Partition> planned = reader.plan().operator(name).partitions();
         planned.forEach(it -> cursors.putIfAbsent(it.name(), SourceIntake.forSource(it).start()));
         if (!Connectors.isFolder(url)) {
-          new CursorSurvey(next.name(), name, url, cursors, forSource(planned)).check(client);
+          new CursorSurvey(next.name(), name, url, cursors, forSource(planned), null).check(client);
         } else if (!FolderUrl.parse(url).follow()) {
           Set<String> givenUp = FolderUrl.lost(url);
           Set<String> ended = reader.equals(start.version()) ? endedAt(start, name) : Set.of();
-          checkFiles(
-              client,
-              next,
-              name,
+          List<Plan.Partition> needed =
               planned.stream()
                   .filter(it ->
                       OverwrittenFiles.hasMore(
@@ -84,7 +82,12 @@ final class RereadCheck {
                               requireNonNull(cursors.get(it.name())),
                               ended.contains(it.name()))
                           && !givenUp.contains(it.name()))
-                  .toList());
+                  .toList();
+          if (!needed.isEmpty()) {
+            var readings = readings(store, history, epoch, name, url, next, places);
+            new CursorSurvey(next.name(), name, url, Map.of(), forSource(needed), readings)
+                .check(client);
+          }
         }
       }
     } catch (IllegalArgumentException refusal) {
@@ -161,39 +164,45 @@ final class RereadCheck {
         .orElse(null);
   }
 
-  /** Throws if a bounded folder no longer has what was planned of any of these. */
-  private static void checkFiles(
-      ClusterClient client, Submission next, String input, List<Plan.Partition> needed)
+  /**
+   * What the pipeline, and each relative that may have written the places, has read of a folder.
+   */
+  private static OverwrittenFiles.Readings readings(
+      Store store,
+      History history,
+      long epoch,
+      String input,
+      String url,
+      Submission next,
+      List<String> places)
       throws IOException {
-    if (needed.isEmpty()) {
-      return;
-    }
-    String url = requireNonNull(next.inputs().get(input));
-    List<Plan.Partition> found =
-        EndpointSurvey.ofInput(next.name(), next.code(), input, url, false)
-            .ask(client)
-            .partitions();
-    Set<Plan.Partition> unchanged = Set.copyOf(found);
-    var doubted = needed.stream().filter(it -> !unchanged.contains(it)).toList();
-    if (doubted.isEmpty()) {
-      return;
-    }
-    try (Store folder = Stores.open(FolderUrl.parse(url).folder())) {
-      Set<String> gone = OverwrittenFiles.among(forSource(doubted), folder, FolderUrl.files(url));
-      gone.removeAll(FolderUrl.lost(url));
-      if (!gone.isEmpty()) {
-        throw new IllegalArgumentException(lacks(input, gone));
+    List<History> readers = new ArrayList<>(List.of(history));
+    for (OutputPlaces relative : OutputPlaces.ofRelatives(store, next.inputs(), history)) {
+      if (!Ancestry.leadsTo(relative.pipeline(), history.version().submission())
+          && places.stream().anyMatch(relative::mayInclude)) {
+        readers.add(relative.history());
       }
     }
+    List<Map<String, Source.Cursor>> cursors = new ArrayList<>();
+    for (History reader : readers) {
+      String its =
+          reader.lastEpoch() == 0 ? null : reader.committed().submission().inputs().get(input);
+      if (its != null && UpgradeCheck.isSameInput(its, url)) {
+        cursors.add(CursorSurvey.cursorsOf(input, reader.committed().plan(), reader.snapshots()));
+      }
+    }
+    long since =
+        history.epoch(epoch).or(() -> history.epoch(epoch + 1)).map(Epoch::startMillis).orElse(0L);
+    return new OverwrittenFiles.Readings(cursors, since);
   }
 
   private static List<Source.Partition> forSource(List<Plan.Partition> partitions) {
     return partitions.stream().map(SourceIntake::forSource).toList();
   }
 
-  private static String lacks(String input, Set<String> files) {
-    return "input '%s' lacks what it had in %s, which you can put back or name in lost="
-        .formatted(input, files.stream().limit(20).toList());
+  static String lacks(Set<String> files) {
+    return "may lack what it had in %s, which you can put back or name in lost="
+        .formatted(files.stream().limit(20).toList());
   }
 
   private static @Nullable String lostFiles(
@@ -276,7 +285,7 @@ final class RereadCheck {
                 ReadByAnother.missing(owed, input.getValue(), folder, FolderUrl.files(url)));
         gone.removeAll(FolderUrl.lost(url));
         if (!gone.isEmpty()) {
-          return lacks(input.getKey(), gone);
+          return "input '%s' %s".formatted(input.getKey(), lacks(gone));
         }
       }
     }

@@ -302,8 +302,8 @@ final class TableRewind {
         undone.add(requireNonNull(next.outputs().get(output)));
       }
     }
-    // Epochs that have committed since the check may have read what is gone by now.
-    if (atRest.lastEpoch() > history.lastEpoch() && isNeeded()) {
+    // Staging can take long, and input may have been read or lost since the check.
+    if (isNeeded()) {
       List<String> objections = aboutInputs(atRest, checked.getFirst().submission(), undone);
       if (!objections.isEmpty()) {
         throw new IllegalArgumentException(objections.getFirst());

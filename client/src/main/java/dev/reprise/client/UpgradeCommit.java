@@ -160,8 +160,9 @@ final class UpgradeCommit {
 
   private PipelineStatus askForFork(Version next) throws IOException {
     amend(history);
+    requireNonNull(claim).checkStands(store);
     asked = true;
-    long attemptsBefore = requireNonNull(claim).attemptsBefore();
+    long attemptsBefore = claim.attemptsBefore();
     return client.ask(
         new Request.Submit(upgrade.id, next.submission(), next.plan(), origin, attemptsBefore));
   }

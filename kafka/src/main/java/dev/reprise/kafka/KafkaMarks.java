@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
@@ -14,6 +16,8 @@ import org.apache.kafka.common.TopicPartition;
  * prefix, so a family's marks are looked for under every prefix.
  */
 record KafkaMarks(Topics topics, String prefix, TopicPartition partition) implements Sink.Marks {
+  private static final Pattern FAMILY = Pattern.compile("\\{\"family\":\"([^\"]+)\"");
+
   @Override
   public List<String> read(String family) throws IOException {
     List<String> marks = new ArrayList<>();
@@ -34,6 +38,22 @@ record KafkaMarks(Topics topics, String prefix, TopicPartition partition) implem
         .map(OffsetAndMetadata::metadata)
         .filter(it -> it.startsWith("{\"family\":"))
         .toList();
+  }
+
+  /** What the names of the lanes start with, by which other families have written here. */
+  List<String> lanesOutside(String family) throws IOException {
+    List<String> starts = new ArrayList<>();
+    for (String group : topics.groups()) {
+      OffsetAndMetadata mark =
+          group.contains("-mark-") && !group.contains(infix(family))
+              ? topics.offsetsOf(group).get(partition)
+              : null;
+      Matcher its = FAMILY.matcher(mark == null ? "" : mark.metadata());
+      if (its.lookingAt() && group.contains(infix(its.group(1)))) {
+        starts.add(group.replace(infix(its.group(1)), "-") + "-");
+      }
+    }
+    return starts;
   }
 
   @Override

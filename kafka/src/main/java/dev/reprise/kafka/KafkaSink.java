@@ -13,7 +13,6 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** One topic. Each share of an epoch goes through the {@link Lane} of its number. */
 final class KafkaSink implements ParallelSink, ReadableSink {
   static final String ID_HEADER = "reprise-id";
+
+  /** Comes just before the id of a message with a key, if no transaction says whose that is. */
+  static final String FAMILY_HEADER = "reprise-family";
 
   /**
    * Tells an offset that is an epoch from one that somebody has reset. After a space comes the time
@@ -100,24 +102,13 @@ final class KafkaSink implements ParallelSink, ReadableSink {
   /** Reads the whole topic. */
   @Override
   public boolean hasOtherWriters(String publisher) throws IOException {
+    String own = "-" + Output.writerOf(publisher);
     return new TopicContents(settings, topics, options.transactionTimeout())
-        .hasMessagesOfOutsidersOr(producersBesides(publisher));
+        .hasMessagesOfOthersThan(producers().of(lane -> lane.contains(own)));
   }
 
-  /** The last producer of each lane by which another pipeline has written to the topic. */
-  private Set<Long> producersBesides(String publisher) throws IOException {
-    String own = "-" + Output.writerOf(publisher);
-    List<String> groups =
-        topics.groups().stream().filter(it -> it.matches(".*-\\d+") && !it.contains(own)).toList();
-    Set<Long> producers = new HashSet<>();
-    for (OffsetAndMetadata stored : topics.offsetsIn(new TopicPartition(topic, 0), groups)) {
-      Intent intent =
-          Intent.isIn(stored) ? Intent.fromOffsets(Map.of(0, stored), "of " + topic) : null;
-      if (intent != null) {
-        producers.add(intent.producerId());
-      }
-    }
-    return producers;
+  private LaneProducers producers() {
+    return new LaneProducers(topics, new TopicPartition(topic, 0));
   }
 
   @Override
@@ -134,8 +125,12 @@ final class KafkaSink implements ParallelSink, ReadableSink {
 
   @Override
   public Stakes readAll(@Nullable RowSchema schema, Holdings into) throws IOException {
+    String family = into.family();
+    List<String> lanes = family == null ? List.of() : marks().lanesOutside(family);
+    Set<Long> strangers =
+        lanes.isEmpty() ? Set.of() : producers().of(it -> lanes.stream().anyMatch(it::startsWith));
     return new Stakes(
-        new TopicContents(settings, topics, options.transactionTimeout()).readInto(into),
+        new TopicContents(settings, topics, options.transactionTimeout()).readInto(into, strangers),
         marks().ofEveryFamily(),
         false,
         false);
@@ -241,11 +236,15 @@ final class KafkaSink implements ParallelSink, ReadableSink {
   }
 
   @SuppressWarnings("NullAway") // Kafka takes a null key or value, and does not say so.
-  private ProducerRecord<byte[], byte[]> record(String id, Message message) {
+  private ProducerRecord<byte[], byte[]> record(
+      String id, Message message, @Nullable String family) {
     Long timestamp = message.timestamp() < 0 ? null : message.timestamp();
     var record = new ProducerRecord<>(topic, null, timestamp, message.key(), message.value());
     for (Message.Header header : message.headers()) {
       record.headers().add(header.name(), header.value());
+    }
+    if (family != null && message.key() != null) {
+      record.headers().add(FAMILY_HEADER, family.getBytes(UTF_8));
     }
     record.headers().add(ID_HEADER, id.getBytes(UTF_8));
     return record;
@@ -253,6 +252,15 @@ final class KafkaSink implements ParallelSink, ReadableSink {
 
   @Override
   public Writer writer() throws IOException {
+    return directWriter(null);
+  }
+
+  @Override
+  public Writer writer(String family) throws IOException {
+    return directWriter(family);
+  }
+
+  private Writer directWriter(@Nullable String family) throws IOException {
     Producer<byte[], byte[]> producer =
         settings.producer(
             Map.of(
@@ -270,7 +278,7 @@ final class KafkaSink implements ParallelSink, ReadableSink {
     return new Writer() {
       @Override
       public void accept(String id, Message message) throws IOException {
-        var _ = producer.send(record(id, message), answered);
+        var _ = producer.send(record(id, message, family), answered);
         check();
       }
 

@@ -84,6 +84,9 @@ final class Lane implements AutoCloseable {
    */
   private int roundLimit = FIRST_ROUND_BYTES;
 
+  /** The producer id of its last intent, or -1 before the first. */
+  private long announcedBy = -1;
+
   /** The last epoch that this lane has finished. */
   private long finished;
 
@@ -284,6 +287,11 @@ final class Lane implements AutoCloseable {
 
     private Intent announce(List<Progress> progress) throws IOException {
       Intent intent = intents.next(producer, progress);
+      if (producer.producerId != announcedBy) {
+        new LaneProducers(topics, places.keySet().iterator().next())
+            .replaceBy(id, producer.producerId);
+        announcedBy = producer.producerId;
+      }
       // The copy goes first, which fails if the takeover read the group from a deposed coordinator.
       producer.setOffsets(intent.toOffsets());
       intents.record(intent);

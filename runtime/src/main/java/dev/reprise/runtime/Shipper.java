@@ -24,6 +24,7 @@ import dev.reprise.runtime.exchange.Credit;
 import dev.reprise.runtime.exchange.Handover;
 import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Outlet;
+import dev.reprise.store.manifest.Ancestry;
 import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
@@ -187,7 +188,10 @@ final class Shipper {
           return new AtLeastOnceSender(earlier.sender, port.encoding());
         }
       }
-      return new AtLeastOnceSender(runner.owner.connectors().sink(output, url), port.encoding());
+      String family =
+          Ancestry.familyOf(runner.owner.worker.store, runner.owner.assignment.submission());
+      return new AtLeastOnceSender(
+          runner.owner.connectors().sink(output, url), family, port.encoding());
     } catch (IOException | RuntimeException e) {
       discard();
       closeSinks();

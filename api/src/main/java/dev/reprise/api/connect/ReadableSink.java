@@ -18,6 +18,21 @@ public interface ReadableSink extends Sink {
     /** A later message replaces an earlier one of its key, and one with no value deletes it. */
     void message(Message message) throws IOException;
 
+    /**
+     * The family that asks, as {@link Sink#writer(String)} has it, or null if that is no matter.
+     */
+    default @Nullable String family() {
+      return null;
+    }
+
+    /**
+     * A message that is known not to be that family's. Going back leaves its key alone, unless a
+     * later message has it too.
+     */
+    default void strangersMessage(Message message) throws IOException {
+      message(message);
+    }
+
     /** A row, as a line of JSON with the output's columns. */
     void json(@Nullable String id, String row) throws IOException;
 

@@ -285,6 +285,15 @@ public interface Sink extends TablePlace, Closeable {
     throw new IllegalArgumentException("this kind of output has no delivery=at-least-once");
   }
 
+  /**
+   * As {@link #writer()}, for a place that can note whose each record is.
+   *
+   * @param family names the pipeline and its relatives by forks, as in {@link Marks}
+   */
+  default Writer writer(String family) throws IOException {
+    return writer();
+  }
+
   @Override
   default void close() throws IOException {}
 }

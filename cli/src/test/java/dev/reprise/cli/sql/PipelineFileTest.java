@@ -52,7 +52,7 @@ class PipelineFileTest {
                 Map.of(),
                 1,
                 List.of())
-            .withAncestry(new Ancestry("p-1", List.of("p"), List.of()))
+            .withAncestry(new Ancestry("p-1", List.of("p"), List.of(), 0))
             .withFile(inGroup("first"));
     assertThat(ScriptUrls.after(fork, inGroup("first"), false).inputs())
         .containsEntry("t", "kafka://h/t");

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.node;
 
 import static dev.reprise.cluster.node.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -142,6 +143,24 @@ class ForkTest {
             });
 
     assertThat(taken).containsOnlyOnce(true);
+  }
+
+  @Test
+  void aSuspendedForkKeepsItsPlacesUntilItIsPurged() throws Exception {
+    client.cancel("words");
+    cluster.store.put(Layout.code("slow", "0-request"), ByteBuffer.allocate(1));
+    String note =
+        "{\"fork\":\"slow\",\"request\":\"request\",\"outputs\":[\"%s\"],\"madeMillis\":1}"
+            .formatted(dir.resolve("out-words"));
+    cluster.store.put(Layout.forks("words") + Layout.number(1), UTF_8.encode(note));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("words", "next", to(null)))
+        .withMessageContainingAll("the fork slow is being started", "purge slow");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.purge("slow", Instant.EPOCH, Instant.now()))
+        .withMessageContaining("now deleted");
+    assertThat(client.fork("words", "next", to(null)).name()).isEqualTo("next");
   }
 
   @Test

@@ -451,6 +451,28 @@ class GoingBackModelTest {
   }
 
   @Test
+  void aForkThatCarriesOnAsksOnceAboutWhatAnAncestorPublishedBesideItsParent() throws Exception {
+    random = new Random(1);
+    submit("");
+    client.stop("p");
+    pipeline = "q";
+    client.fork("p", "q", change(0, true), false, KEEP);
+    arrive();
+    client.stop("q");
+    client.resume("p");
+    send(List.of(new Upserting.Row(-1, unskipped())));
+    eventually(() -> table.rows().contains(json(input.getLast())));
+    client.cancel("p");
+    client.cancel("q");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("q", "r", change(0, true), false, TableChoice.USUAL))
+        .withMessageContaining("--tables keep");
+    fork(change(0, true), KEEP);
+    fork(change(0, false), TableChoice.USUAL);
+  }
+
+  @Test
   void aSinkThatHidesItsWritersProvesNothingAboutADeletedFork() throws Exception {
     random = new Random(1);
     submit("");

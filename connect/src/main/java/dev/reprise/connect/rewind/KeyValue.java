@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param row the table's name for the row of its key, if that has been asked for. It is not stored
  */
 public record KeyValue(String id, Message message, @Nullable String row) {
+  /** Stands for the id of a message that another family, or another program, wrote. */
+  static final String OF_A_STRANGER = "\0";
+
   public KeyValue(String id, Message message) {
     this(id, message, null);
   }

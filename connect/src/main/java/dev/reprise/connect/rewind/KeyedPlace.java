@@ -143,6 +143,7 @@ public final class KeyedPlace {
   private final class Reading implements ReadableSink.Holdings {
     private final KeyValue.Taker taker;
     private final boolean mustFit;
+    private @Nullable String family;
     private final Map<RowSchema, RowLines> printers = new HashMap<>();
     private final @Nullable StagedRows staged = rows == null ? null : new StagedRows(rows);
 
@@ -152,12 +153,28 @@ public final class KeyedPlace {
       this.mustFit = mustFit;
     }
 
+    Reading markingStrangers() throws IOException {
+      family = Ancestry.familyOf(store, submission);
+      return this;
+    }
+
     @Override
     public void message(Message message) throws IOException {
       holdsMessages = true;
       if (message.key() != null) {
         taker.take(new KeyValue("", message));
       }
+    }
+
+    @Override
+    public @Nullable String family() {
+      return family;
+    }
+
+    @Override
+    public void strangersMessage(Message message) throws IOException {
+      holdsMessages = true;
+      taker.take(new KeyValue(KeyValue.OF_A_STRANGER, message));
     }
 
     @Override
@@ -276,7 +293,7 @@ public final class KeyedPlace {
       }
       // A connector need not tell one at-least-once pipeline's rows from another's.
       boolean alone =
-          read(new Reading(sides.held()::add, false), copy)
+          read(new Reading(sides.held()::add, false).markingStrangers(), copy)
                   .equals(copy == null ? "" : copy.others())
               && !OutputUrl.parse(url).atOnce()
               && (terms.undoneUntil() > 0 || !hidesWriters());

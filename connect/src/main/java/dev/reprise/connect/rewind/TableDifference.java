@@ -165,7 +165,9 @@ final class TableDifference implements Closeable {
       KeyValue has = held.last.get(key);
       KeyValue published = later.last.get(key);
       KeyValue wanted = published != null ? published : copied.last.get(key);
-      if (later.respelt.contains(key)) {
+      if (has != null && has.id().equals(KeyValue.OF_A_STRANGER)) {
+        continue; // Whatever the pipeline had written there, this would have replaced it.
+      } else if (later.respelt.contains(key)) {
         replayed.add(key);
       } else if (Arrays.equals(valueOf(wanted), valueOf(has))
           && !hasOtherMetadata(has, wanted, undone.last.get(key))

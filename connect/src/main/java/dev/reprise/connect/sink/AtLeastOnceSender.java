@@ -24,10 +24,11 @@ public final class AtLeastOnceSender {
   private @Nullable RuntimeException failure;
 
   /** It closes the sink. */
-  public AtLeastOnceSender(Sink sink, @Nullable Encoding encoding) throws IOException {
+  public AtLeastOnceSender(Sink sink, String family, @Nullable Encoding encoding)
+      throws IOException {
     this.sink = sink;
     try {
-      this.writer = sink.writer();
+      this.writer = sink.writer(family);
       this.finishing = OutgoingValues.before(writer, encoding);
     } catch (IOException | RuntimeException e) {
       sink.close();

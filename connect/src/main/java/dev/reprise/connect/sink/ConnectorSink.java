@@ -347,7 +347,8 @@ public final class ConnectorSink implements PartSink {
 
   /** An epoch that was committed for another kind of delivery, and has been redirected here. */
   private void write(Sink.Output output) throws IOException {
-    writer = writer != null ? writer : loaded.sink().writer();
+    writer =
+        writer != null ? writer : loaded.sink().writer(Ancestry.familyOf(here.store, submission));
     for (Sink.Part part : output.parts()) {
       part.readInto(writer);
     }

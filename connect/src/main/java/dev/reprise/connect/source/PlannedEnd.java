@@ -47,6 +47,11 @@ record PlannedEnd(long length, String note) {
         got > tail ? bytes[tail] & 0xFF : -1);
   }
 
+  /** Whether the checksum is of all that was planned. */
+  boolean coversTheFile() {
+    return length <= TAIL_BYTES && !note.isEmpty();
+  }
+
   /** Whether the file no longer has there what it had. */
   boolean hasMoved(Now now) {
     return (length > 0 && now.last < 0) || (!note.isEmpty() && !note.equals(now.note));

@@ -73,13 +73,16 @@ public final class ReadByAnother {
     FileId id = read.traits().id();
     // A later file with the same bytes may well have been given its inode.
     names.addAll(listing.withId(id));
-    if (RotatedName.is(file.name())) {
-      return !listing.withId(id).isEmpty();
-    }
-    for (String name : names) {
-      FolderListing.Entry now = listing.inputs.get(name);
+    boolean rotated = RotatedName.is(file.name());
+    for (String name : rotated ? listing.withId(id) : names) {
+      FolderListing.Entry now = rotated ? listing.entry(name) : listing.inputs.get(name);
+      // A file that has been written to since may have been edited, and not only appended to.
       boolean same =
-          now != null && id.isKnown() && (id.equals(now.id()) || id.equals(now.version()));
+          now != null
+              && id.isKnown()
+              && (id.equals(now.version())
+                  || (id.equals(now.id())
+                      && now.modifiedMillis() == read.traits().modifiedMillis()));
       if (now != null && (same ? read.isLastIn(folder, name) : read.startsFile(folder, name))) {
         return true;
       }

@@ -57,6 +57,11 @@ record ReadSoFar(
         FileTraits.of(note, 6, Trail.inNote(cursor.note())));
   }
 
+  /** Whether a cursor is one of these. That of any other kind of file has three words at most. */
+  static boolean isIn(Cursor cursor) {
+    return cursor.note().split(" ", -1).length > 3;
+  }
+
   static ReadSoFar of(FileRead file) {
     return of(new Cursor(file.offset(), file.note()));
   }

@@ -91,6 +91,6 @@ class AtLeastOnceSenderTest {
       @Override
       public void flush() {}
     }
-    return new AtLeastOnceSender(new Direct(), null);
+    return new AtLeastOnceSender(new Direct(), "p-1", null);
   }
 }

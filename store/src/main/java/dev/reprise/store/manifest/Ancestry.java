@@ -12,8 +12,11 @@ import java.util.Objects;
  * @param family as {@link #familyOf} gave it for its parent
  * @param ancestors the names of its parent, that one's parent, and so on
  * @param repeated the stamps of other histories' output that it was allowed to write over
+ * @param partedMillis when its parent had last committed, or had ended, as it was forked. It is 0
+ *     if release 0.7.0 or an earlier one forked it
  */
-public record Ancestry(String family, List<String> ancestors, List<Stamp> repeated) {
+public record Ancestry(
+    String family, List<String> ancestors, List<Stamp> repeated, long partedMillis) {
   /**
    * Each fork numbers its attempts in a later block of so many. A pipeline that did nothing but
    * crash would take a year to use one up.
@@ -42,8 +45,12 @@ public record Ancestry(String family, List<String> ancestors, List<Stamp> repeat
     for (Pedigree.Restore restore : parent.pedigree().restores()) {
       repeated.addAll(republish ? restore.lost() : restore.accepted());
     }
+    long latest = parent.epoch(parent.lastEpoch()).map(Epoch::commitMillis).orElse(0L);
     return new Ancestry(
-        familyOf(store, submission), ancestors, repeated.stream().distinct().toList());
+        familyOf(store, submission),
+        ancestors,
+        repeated.stream().distinct().toList(),
+        Math.max(latest, parent.endMillis()));
   }
 
   /** Whether a relative of that name is this pipeline, or one that it descends from. */
@@ -54,11 +61,18 @@ public record Ancestry(String family, List<String> ancestors, List<Stamp> repeat
 
   /**
    * Whether a stamp of the family shows a write that is no part of this pipeline's past: neither it
-   * nor an ancestor left it, and none of them took the place over from whoever did.
+   * nor an ancestor left it before they parted, and none of them took the place over from whoever
+   * did.
    */
   public static boolean isOfAnotherFork(Stamp stamp, Submission submission) {
-    return !leadsTo(stamp.pipeline(), submission)
-        && (submission.ancestry() == null || !submission.ancestry().repeated.contains(stamp));
+    Ancestry own = submission.ancestry();
+    boolean itself = stamp.pipeline().equals(submission.name());
+    if (own == null || itself) {
+      return !itself;
+    }
+    boolean beside =
+        stamp.hasOutput() && own.partedMillis > 0 && stamp.committedMillis() > own.partedMillis;
+    return (beside || !own.ancestors.contains(stamp.pipeline())) && !own.repeated.contains(stamp);
   }
 
   /** Stands for all the families whose first pipelines had the name that this one's had. */

@@ -39,7 +39,11 @@ public final class Layout {
   }
 
   public static String code(String pipeline, String sha256) {
-    return pipeline(pipeline) + "code/" + sha256 + ".jar";
+    return jars(pipeline) + sha256 + ".jar";
+  }
+
+  public static String jars(String pipeline) {
+    return pipeline(pipeline) + "code/";
   }
 
   /** The jar's SHA-256 in such a name, less any suffix. A name that has none is returned whole. */

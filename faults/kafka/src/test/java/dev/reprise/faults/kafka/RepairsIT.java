@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -239,6 +240,7 @@ class RepairsIT {
   @CsvSource({
     "producer, 10 77 20",
     "pipeline, 10 10 20",
+    "forgotten, 10 10 20",
     "at-least-once, 10 10 20",
     "expired, 10 deleted 20"
   })
@@ -261,7 +263,14 @@ class RepairsIT {
     if (other.equals("producer")) {
       rig.producer.send(new ProducerRecord<>(out, "k1", "77")).get();
     } else if (!other.equals("expired")) {
-      writeByAnotherPipeline(out, other.equals("pipeline") ? "exactly-once" : other, 2);
+      writeByAnotherPipeline(out, other.equals("at-least-once") ? other : "exactly-once", 2);
+    }
+    if (other.equals("forgotten")) {
+      rig.kafka
+          .admin()
+          .deleteConsumerGroups(groups("reprise-other-" + name + "-.*-\\d+"))
+          .all()
+          .get();
     }
 
     int exit =
@@ -280,6 +289,13 @@ class RepairsIT {
     rig.send(name, 0, 20, 21);
     Rig.eventually(() -> numbers(out).contains("20"));
     assertThat(String.join(" ", numbers(out))).isEqualTo(expected);
+  }
+
+  private static List<String> groups(String pattern) throws Exception {
+    return rig.kafka.admin().listGroups().all().get().stream()
+        .map(GroupListing::groupId)
+        .filter(it -> it.matches(pattern))
+        .toList();
   }
 
   private void writeByAnotherPipeline(String topic, String delivery, int recordsAfter)

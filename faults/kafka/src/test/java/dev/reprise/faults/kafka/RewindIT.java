@@ -1,17 +1,21 @@
 package dev.reprise.faults.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.clients.admin.AlterConfigOp.OpType.SET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.connect.rewind.OldRewind;
 import dev.reprise.faults.rig.Cli;
+import dev.reprise.fixtures.KnownBug;
 import dev.reprise.fixtures.PostgresServer;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.VersionedJson;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -26,9 +30,13 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -111,6 +119,85 @@ class RewindIT {
     var last = rig.kafka.records(out).getLast();
     assertThat(last.key()).asString(UTF_8).isEqualTo("k2");
     assertThat(last.value()).isNull();
+  }
+
+  @Test
+  void aRewindOfASharedTopicLeavesTheKeysOfOtherWriters() throws Exception {
+    rig.topics("crowded", 1);
+    String out = "crowded-out";
+    rig.kafka
+        .admin()
+        .incrementalAlterConfigs(
+            Map.of(
+                new ConfigResource(ConfigResource.Type.TOPIC, out),
+                List.of(new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), SET))))
+        .all()
+        .get();
+    rig.kafka.awaitMetadata();
+    rig.send("crowded", 0, 10, 11);
+    rig.submit("crowded", "keyed", "", "?delivery=at-least-once");
+    Rig.eventually(() -> rig.client.status("crowded").sourceRecords() == 1);
+    long epoch = rig.client.stop("crowded").epoch() + 1;
+    rig.client.resume("crowded");
+    rig.send("crowded", 0, 20, 21);
+    Rig.eventually(() -> rig.client.status("crowded").sourceRecords() == 2);
+    rig.client.stop("crowded");
+    rig.producer.send(new ProducerRecord<>(out, "k3", "30")).get();
+    int n = 40;
+    for (String delivery : List.of("at-least-once", "exactly-once")) {
+      String other = "beside-" + delivery;
+      rig.topics(other, 1);
+      rig.submit(other, "keyed", "", "");
+      run("upgrade", other, "--out", "out=" + rig.broker.url(out) + "?delivery=" + delivery)
+          .orThrow();
+      rig.send(other, 0, n, n + 1);
+      Rig.eventually(() -> rig.client.status(other).sourceRecords() == 1);
+      rig.client.stop(other);
+      n += 10;
+    }
+
+    run("upgrade", "crowded", "--from-epoch", epoch, "--republish", "--tables=rewind").orThrow();
+    Map<String, byte[]> last = new HashMap<>();
+    rig.kafka
+        .records(out)
+        .forEach(it -> last.compute(new String(it.key(), UTF_8), (_, _) -> it.value()));
+    assertThat(last).containsOnlyKeys("k1", "k3", "k4", "k5");
+
+    var unnamed = new ProducerRecord<>(out, "k6", "60");
+    unnamed.headers().add("reprise-id", "other.0.a1.e1.r0.0".getBytes(UTF_8));
+    rig.producer.send(unnamed).get();
+    run("upgrade", "crowded", "--from-epoch", epoch, "--republish", "--tables=rewind").orThrow();
+    KnownBug.breaks(() -> assertThat(rig.kafka.records(out).getLast().value()).isNotNull());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "json.gz"})
+  void noRowIsTakenBackWhoseFileWasEditedFarFromItsEnd(String kind) throws Exception {
+    var copy = new Copy("edited" + kind.length());
+    Path file = copy.input.resolve("a." + kind);
+    Parallel.Action<Integer> write =
+        first -> {
+          var bytes = new ByteArrayOutputStream();
+          for (String part : List.of("{\"n\":%d}\n".formatted(first), "{\"n\":9}\n".repeat(99))) {
+            // Each line has an archive of its own, so that the file's end stays as it is.
+            for (String line : part.split("(?<=\n)", 0)) {
+              try (var to = kind.equals("json") ? bytes : new GZIPOutputStream(bytes)) {
+                to.write(line.getBytes(UTF_8));
+              }
+            }
+          }
+          Files.write(file, bytes.toByteArray());
+        };
+    write.apply(1);
+    copy.submit("", copy.table());
+    rig.client.await(copy.name);
+    write.apply(2);
+    assertThat(run("fork", copy.name, copy.name + "b", "--from-epoch", 1, "--republish").err())
+        .contains("could not all be made again", "[a." + kind + "]");
+    write.apply(1);
+    run("fork", copy.name, copy.name + "b", "--from-epoch", 1, "--republish").orThrow();
+    rig.client.await(copy.name + "b");
+    copy.await("1", "9");
   }
 
   @Test
