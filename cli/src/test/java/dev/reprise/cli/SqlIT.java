@@ -56,6 +56,27 @@ class SqlIT {
   }
 
   @Test
+  void aSecondPipelineMayNotDivideAKeyedTableUnasked() throws Exception {
+    String script =
+        """
+        CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, g INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
+        CREATE TABLE o WITH ('path' = 'o'%s) LIKE t;
+        INSERT INTO o SELECT * FROM t WHERE g = %d
+        """;
+    Files.createDirectory(dir.resolve("t"));
+    Files.writeString(dir.resolve("one.sql"), script.formatted("", 1));
+    Files.writeString(dir.resolve("two.sql"), script.formatted("", 2));
+    shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
+    shell.ok("submit", "one.sql", "--name", "one", "--parallelism", 1);
+
+    assertThat(shell.run("submit", "two.sql", "--name", "two").exitedWith(2).err())
+        .contains("one already copies rows of t", "one script");
+
+    Files.writeString(dir.resolve("two.sql"), script.formatted(", 'sink.shared' = 'true'", 2));
+    shell.ok("submit", "two.sql", "--name", "two", "--parallelism", 1);
+  }
+
+  @Test
   void aScriptRunsWithNoCluster() throws Exception {
     assertThat(
             shell

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(RepeatCheck.class),
   @JsonSubTypes.Type(MoveCheck.class),
+  @JsonSubTypes.Type(DivisionCheck.class),
   @JsonSubTypes.Type(ForgetCheck.class),
   @JsonSubTypes.Type(InputHandover.Sharing.class),
   @JsonSubTypes.Type(ForkClaim.Take.class),
@@ -41,6 +42,11 @@ public interface FamilyCall {
   /** The pipeline whose family it concerns. */
   default String origin() {
     return pipeline();
+  }
+
+  /** The feature level that a node must support to know the call. */
+  default int firstLevel() {
+    return LEVEL;
   }
 
   /** Throws an {@link IllegalArgumentException} to refuse the command. It is safe to repeat. */
@@ -69,7 +75,7 @@ public interface FamilyCall {
 
   /** Has it {@link #run} wherever the whole store can be seen. */
   default long make(ClusterClient client, Store store) throws IOException {
-    List<Member> able = store instanceof ClusterStore ? ableNodes(client.overview()) : List.of();
+    List<Member> able = store instanceof ClusterStore ? ableNodes(client.overview(), firstLevel()) : List.of();
     if (able.isEmpty()) {
       return run(store, client::marks);
     }

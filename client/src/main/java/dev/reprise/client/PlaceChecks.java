@@ -61,6 +61,7 @@ final class PlaceChecks {
       checkRedirects();
     }
     FolderCheck.checkPlaces(job, store);
+    DivisionCheck.refuse(client, store, job, upgrade.current.submission());
     if (forks
         || !change.redirected().isEmpty()
         || !job.outputs().equals(upgrade.current.submission().outputs())) {

@@ -71,6 +71,7 @@ final class Submitter {
           "the name %s is taken, and its captures are kept under it; choose another"
               .formatted(job.name()));
     }
+    DivisionCheck.refuse(client, store, job, null);
     int parallelism =
         job.parallelism() > 0 ? job.parallelism() : DefaultParallelism.on(client.nodes());
     Plan plan = client.plan(job, parallelism, this::jar, Map.of(), true, Set.of());

@@ -52,7 +52,7 @@ public enum PlanRule {
       "a row from before the script's start leaves a keyed output when an update filters it out or"
           + " gives it another key there"),
 
-  /** Filters that lead from one change stream to one upsert table take retractions. */
+  /** One operator merges the INSERTs that update one upsert table. */
   ROWS_MOVE_BETWEEN_INSERTS(
       3, "a row that an update takes from one INSERT's filter to another's stays in their table"),
 

@@ -39,6 +39,10 @@ final class ScriptJars {
           epoch.isZero() ? null : epoch,
           digest(script)
               .withPlanVersion(PlanRule.toStore(compiled.settings().planVersion()))
+              .withFilters(
+                  compiled.filters().stream()
+                      .map(it -> new CodeFile.Filter(it.input(), it.output(), it.choice(), it.answered()))
+                      .toList())
               .withUrls(ScriptUrls.storable(compiled.inputs(), compiled.outputs())));
     } catch (SqlRefused e) {
       throw quoting(script + ": ", text, e);

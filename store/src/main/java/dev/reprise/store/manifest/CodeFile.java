@@ -15,13 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param mended what each repair replaced, until other code is given. Release 0.5.0 may drop that
  *     too
  * @param planVersion a script's, unless it is the first
+ * @param filters a script's, if it has any. Release 0.7.0 stores none, and may drop them
  */
 public record CodeFile(
     String name,
     String digest,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GivenUrls urls,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Mended> mended,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer planVersion) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer planVersion,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Filter> filters) {
+  /**
+   * An INSERT that copies some rows of a change stream to an output with a key.
+   *
+   * @param choice a digest of which rows those are
+   * @param answered whether the script says who else writes the output's keys
+   */
+  public record Filter(String input, String output, String choice, boolean answered) {}
+
   /**
    * The {@link #sourceDigest} and the parameters of a version that had a bug, and those of its fix.
    */
@@ -29,7 +39,7 @@ public record CodeFile(
       String sourceDigest, Map<String, String> parameters, Map<String, String> fixed) {}
 
   public CodeFile(String name, String digest, @Nullable GivenUrls urls) {
-    this(name, digest, urls, null, null);
+    this(name, digest, urls, null, null, null);
   }
 
   public CodeFile(String name, String digest) {
@@ -37,15 +47,19 @@ public record CodeFile(
   }
 
   public CodeFile withUrls(GivenUrls its) {
-    return new CodeFile(name, digest, its, mended, planVersion);
+    return new CodeFile(name, digest, its, mended, planVersion, filters);
   }
 
   public CodeFile withPlanVersion(@Nullable Integer its) {
-    return new CodeFile(name, digest, urls, mended, its);
+    return new CodeFile(name, digest, urls, mended, its, filters);
+  }
+
+  public CodeFile withFilters(List<Filter> its) {
+    return new CodeFile(name, digest, urls, mended, planVersion, its.isEmpty() ? null : its);
   }
 
   CodeFile withoutMended() {
-    return new CodeFile(name, digest, urls, null, planVersion);
+    return new CodeFile(name, digest, urls, null, planVersion, filters);
   }
 
   @JsonIgnore
@@ -58,7 +72,7 @@ public record CodeFile(
     CodeFile was = faulty.file();
     List<Mended> all = new ArrayList<>(was == null || was.mended == null ? List.of() : was.mended);
     all.add(new Mended(was == null ? "" : was.sourceDigest(), faulty.parameters(), parameters));
-    return new CodeFile(name, digest, urls, all, planVersion);
+    return new CodeFile(name, digest, urls, all, planVersion, filters);
   }
 
   /**

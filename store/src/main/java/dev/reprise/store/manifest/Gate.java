@@ -61,6 +61,8 @@ public enum Gate {
   POSITIONS_OF_APPENDED_KEYS(8),
   /** Large changes and summaries are stored in sections. */
   SECTIONS(7),
+  /** A node can say whether another pipeline filters a change stream into the same table. */
+  DIVIDED_TABLES(8),
   /** A manifest may have an {@link Amendment}. */
   AMENDMENTS(7),
 

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import java.util.List;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import java.nio.file.Path;
 import java.util.Map;
@@ -18,4 +19,13 @@ public record CompiledScript(
     Map<String, String> inputs,
     Map<String, String> outputs,
     Set<String> keyedChanges,
-    ScriptSettings settings) {}
+    List<Filter> filters,
+    ScriptSettings settings) {
+  /**
+   * An INSERT that copies some rows of a change stream to an output with a key.
+   *
+   * @param choice a digest of which rows those are
+   * @param answered whether the output has {@code sink.shared}
+   */
+  public record Filter(String input, String output, String choice, boolean answered) {}
+}

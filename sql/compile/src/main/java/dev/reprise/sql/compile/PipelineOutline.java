@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import java.util.ArrayList;
 import static dev.reprise.sql.compile.code.JavaSource.quote;
 
 import dev.reprise.api.internal.Scripted;
@@ -32,6 +33,7 @@ final class PipelineOutline {
   final Map<String, String> inputs = new TreeMap<>();
   final Map<String, List<String>> expectedColumns = new TreeMap<>();
   final Set<String> keyedChanges = new TreeSet<>();
+  final List<CompiledScript.Filter> filters = new ArrayList<>();
   final Map<String, String> outputs = new TreeMap<>();
   private final Map<String, Scripted.Part> parts = new LinkedHashMap<>();
   private final Map<String, Scripted.Basis> bases = new LinkedHashMap<>();
@@ -58,6 +60,23 @@ final class PipelineOutline {
       List<Feed> feeds,
       Meaning meaning,
       Meaning updates) {
+    addOperator(name, place, work, state, feeds, meaning, updates, false);
+  }
+
+  void addMerge(String name, Place place, List<Feed> feeds, Meaning meaning, Meaning updates, boolean mayStartEmpty) {
+    addOperator(
+        name, place, "merge the INSERTs' upserts", "each key's row of each INSERT", feeds, meaning, updates, mayStartEmpty);
+  }
+
+  private void addOperator(
+      String name,
+      Place place,
+      String work,
+      String state,
+      List<Feed> feeds,
+      Meaning meaning,
+      Meaning updates,
+      boolean byKey) {
     parts.put(
         name,
         new Scripted.Part(
@@ -67,7 +86,7 @@ final class PipelineOutline {
             Meanings.digest(meaning.whole() + updates.whole()),
             updaters(feeds),
             Meanings.digest(updates.whole())));
-    addBases(name, meaning, updates, false);
+    addBases(name, meaning, updates, byKey);
     describe(
         "operator " + name,
         place,

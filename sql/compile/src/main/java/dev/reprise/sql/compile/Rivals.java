@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -32,7 +34,7 @@ record Rivals(List<InsertPlan> inserts) {
 
   private InsertPlan united(InsertPlan insert) {
     List<InsertPlan> group = fromItsStream(insert);
-    if (insert.key().isEmpty() || group.stream().noneMatch(it -> filtersChanges(it.query()))) {
+    if (insert.key().isEmpty() || group.stream().allMatch(it -> filtered(it.query()).isEmpty())) {
       return insert;
     }
     Table first = group.getFirst().target();
@@ -45,64 +47,102 @@ record Rivals(List<InsertPlan> inserts) {
     return new InsertPlan(insert.place(), first, insert.query(), insert.settings());
   }
 
-  /** Whether an update may take a row from it to another INSERT into the same table. */
-  boolean sharesItsRows(InsertPlan insert) {
-    return fromItsStream(insert).size() > 1;
+  /**
+   * The INSERTs whose rows one operator must merge with this one's, among them itself. They are all
+   * those of its output, if an update may take a row from one to another.
+   */
+  List<InsertPlan> mergedWith(InsertPlan insert) {
+    List<InsertPlan> all =
+        inserts.stream().filter(it -> it.target().equals(insert.target())).toList();
+    List<Table> read = all.stream().flatMap(it -> tablesOf(it.query()).distinct()).toList();
+    return insert.settings().follows(PlanRule.ROWS_MOVE_BETWEEN_INSERTS)
+            && (Set.copyOf(read).size() < read.size()
+                || all.stream().anyMatch(it -> !filtered(it.query()).isEmpty()))
+        ? all
+        : List.of(insert);
   }
 
-  /** Whether some INSERTs divide a table's rows between them. */
-  boolean divide(Table changes) {
-    return inserts.stream().anyMatch(it -> reads(it.query(), changes) && sharesItsRows(it));
+  /** The code of the {@code HistoryStarts} of a folder of changes. */
+  String historyStarts(Table folder) {
+    if (inserts.stream()
+        .noneMatch(it ->
+            !it.key().isEmpty()
+                && WrittenTables.isShared(it.target()) == null
+                && filtered(it.query()).contains(folder))) {
+      return "HistoryStarts.AT_ONCE";
+    }
+    return folder.options().duration("source.monitor-interval").isZero()
+        ? "HistoryStarts.AT_THE_END"
+        : "HistoryStarts.AFTER_A_WHILE";
   }
 
   /**
-   * The code of an INSERT's upserts, with none of the weight {@code Weighted.IN_DOUBT}. Such a
-   * key's row must go if it is an earlier one of this INSERT's, and stay if it is another writer's.
-   * Only the user knows of the writers outside the script.
+   * What to stop with if a key of these INSERTs' table is {@code Weighted.IN_DOUBT}, or null if
+   * that is settled. The key's row must go if it is an earlier one of theirs, and stay if it is
+   * another writer's. Only the user knows of the writers outside the script.
    */
-  String withoutDoubts(InsertPlan insert, RowFlow upserts) {
-    Boolean shared = WrittenTables.isShared(insert.target());
-    if (Boolean.TRUE.equals(shared)
-        || intoItsTable(insert).size() > 1
-        || (shared == null && !insert.settings().follows(PlanRule.OLD_ROWS_ARE_PASSED_ON))) {
-      return "UpsertFilter.sparingInDoubt(%s)".formatted(upserts);
-    } else if (shared != null) {
-      return "UpsertFilter.deletingInDoubt(%s, %s)".formatted(upserts, upserts.row().token());
+  static @Nullable String question(List<InsertPlan> inserts) {
+    String asked = null;
+    for (InsertPlan insert : inserts) {
+      if (WrittenTables.isShared(insert.target()) != null
+          || !insert.settings().follows(PlanRule.OLD_ROWS_ARE_PASSED_ON)) {
+        continue;
+      }
+      String question =
+          "so nothing says whether a row that fails the filter had passed it before; give %s the option '%s' = 'false' to delete such a row's key, or 'true' to leave it, if something else writes these keys too, and no row moves between the writers"
+              .formatted(insert.target().name(), WrittenTables.SHARED);
+      for (Table input : filtered(insert.query())) {
+        if (input.changes() != Table.Changes.UPSERTS) {
+          asked =
+              "an update of %s lacks its old row, which the script has not read or has not kept, %s"
+                  .formatted(input.name(), question);
+        } else if (!insert.settings().stateTtl().isZero()) {
+          throw new SqlRefused(
+              insert.place(), "the rows of %s expire, %s".formatted(input.name(), question));
+        }
+      }
     }
-    Table input = requireNonNull(Calcs.scanBeneath(insert.query())).table();
-    String question =
-        "so nothing says whether a row that fails the filter had passed it before; give %s the option '%s' = 'false' to delete such a row's key, or 'true' to leave it, if another pipeline writes that table too"
-            .formatted(insert.target().name(), WrittenTables.SHARED);
-    if (input.changes() == Table.Changes.UPSERTS && !insert.settings().stateTtl().isZero()) {
-      throw new SqlRefused(
-          insert.place(), "the rows of %s expire, %s".formatted(input.name(), question));
-    }
-    return "UpsertFilter.stoppingInDoubt(%s, %s)"
-        .formatted(
-            upserts,
-            JavaSource.quote(
-                "an update of %s lacks its old row, which the script has not read or has not kept, %s"
-                    .formatted(input.name(), question)));
+    return asked;
   }
 
-  /** Whether the step copies a change stream through a filter on other columns than its key. */
-  static boolean filtersChanges(PlanStep step) {
-    PlanStep.Scan scan = Calcs.scanBeneath(step);
-    if (!(step instanceof PlanStep.Calc calc)
-        || scan == null
-        || scan.table().changes() == Table.Changes.INSERTS) {
-      return false;
+  /** The code of the rows of INSERTs into one table, with no key left in doubt. */
+  static String withoutDoubts(List<InsertPlan> inserts, String rows) {
+    String question = question(inserts);
+    if (question != null) {
+      return "Doubts.asking(%s, %s)".formatted(rows, JavaSource.quote(question));
     }
-    Set<Integer> key = requireNonNullElse(UniqueKey.of(calc.input()), Set.of());
-    return !key.containsAll(Rex.used(List.of(calc.condition()))) || filtersChanges(calc.input());
+    boolean own = Boolean.FALSE.equals(WrittenTables.isShared(inserts.getFirst().target()));
+    return (own ? "Doubts.deleting(%s)" : "Doubts.sparing(%s)").formatted(rows);
   }
 
-  /** The INSERTs into its table that read the table which it copies, among them itself. */
+  /** Whether the script has another INSERT into its table. */
+  boolean hasCompany(InsertPlan insert) {
+    return intoItsTable(insert).size() > 1;
+  }
+
+  /** The change streams that the step copies through a filter on other columns than their key. */
+  static List<Table> filtered(PlanStep step) {
+    if (!UnseenNeeds.passesOn(step)) {
+      return List.of();
+    }
+    boolean filters =
+        step instanceof PlanStep.Calc it
+            && !requireNonNullElse(UniqueKey.of(it.input()), Set.<Integer>of())
+                .containsAll(Rex.used(List.of(it.condition())));
+    return filters
+        ? UnseenNeeds.streamsBeneath(step).flatMap(Rivals::tablesOf).toList()
+        : step.inputs().stream().flatMap(it -> filtered(it).stream()).toList();
+  }
+
+  /** The INSERTs into its table that read a change stream which it copies, or just itself. */
   private List<InsertPlan> fromItsStream(InsertPlan insert) {
-    PlanStep.Scan scan = Calcs.scanBeneath(insert.query());
-    return scan == null || !insert.settings().follows(PlanRule.ROWS_MOVE_BETWEEN_INSERTS)
+    List<Table> streams =
+        UnseenNeeds.streamsBeneath(insert.query()).flatMap(Rivals::tablesOf).toList();
+    return streams.isEmpty() || !insert.settings().follows(PlanRule.ROWS_MOVE_BETWEEN_INSERTS)
         ? List.of(insert)
-        : intoItsTable(insert).stream().filter(it -> reads(it.query(), scan.table())).toList();
+        : intoItsTable(insert).stream()
+            .filter(it -> tablesOf(it.query()).anyMatch(streams::contains))
+            .toList();
   }
 
   private List<InsertPlan> intoItsTable(InsertPlan insert) {
@@ -111,9 +151,9 @@ record Rivals(List<InsertPlan> inserts) {
         .toList();
   }
 
-  private static boolean reads(PlanStep step, Table table) {
+  private static Stream<Table> tablesOf(PlanStep step) {
     return step instanceof PlanStep.Scan it
-        ? it.table().equals(table)
-        : step.inputs().stream().anyMatch(input -> reads(input, table));
+        ? Stream.of(it.table())
+        : step.inputs().stream().flatMap(Rivals::tablesOf);
   }
 }

@@ -53,6 +53,7 @@ public final class SqlCompiler {
         translator.outline.inputs,
         translator.outline.outputs,
         translator.outline.keyedChanges,
+        translator.outline.filters,
         translator.settings());
   }
 

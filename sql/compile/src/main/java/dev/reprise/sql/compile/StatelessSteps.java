@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.sql.plan.catalog.ScriptSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -72,14 +73,17 @@ record StatelessSteps(Translation translation) {
     if (inputKey == null || changes == null || !in.upserts()) {
       return calc(calc, in, in.row().values("r"));
     }
+    ScriptSettings settings = translation.settings();
     String passed =
-        "new UpsertFilter<%s>(r -> %s, %s, %s).of(%s, %s, %s)"
+        "new UpsertFilter<%s>(r -> %s, %s, %s, %s, %s).of(%s, %s, %s)"
             .formatted(
                 in.row().name(),
                 translation.expressions(in.row().values("r")).isTrue(calc.condition()),
                 changes.hasExactChanges()
                     || (changes.hasKeyedChanges()
-                        && Boolean.FALSE.equals(translation.settings().repeatsChanges())),
+                        && Boolean.FALSE.equals(settings.repeatsChanges())),
+                !changes.hasExactChanges() && settings.follows(PlanRule.OLD_ROWS_ARE_PASSED_ON),
+                settings.follows(PlanRule.ROWS_MOVE_BETWEEN_INSERTS),
                 changes.changes() == Table.Changes.UPSERTS ? translation.ttl() : "StateTtl.NONE",
                 RowKey.keyBy(in, List.copyOf(inputKey)),
                 translation.operator("filter", "each key's last row, and whether it has passed"),
@@ -93,9 +97,7 @@ record StatelessSteps(Translation translation) {
   /** The change stream whose upserts the step can filter as they are, or null. */
   private @Nullable Table filteredChanges(PlanStep.Calc calc) {
     PlanStep.Scan scan = Calcs.scanBeneath(calc);
-    KeyedOutput output = translation.keyedOutput();
     return scan != null
-            && (output == null || !output.sharesItsRows())
             && scan.table().changes() != Table.Changes.INSERTS
             && CurrentWatermark.callsIn(calc).isEmpty()
             && translation.settings().follows(PlanRule.FILTERS_KEEP_UPSERTS)
@@ -107,7 +109,7 @@ record StatelessSteps(Translation translation) {
   RowFlow calc(PlanStep.Calc calc, RowFlow in, List<JavaValue> columns) {
     KeyedOutput output = in.updates() ? translation.keyedOutput() : null;
     boolean byKey = output != null && output.deletesByKey(in);
-    return calc(calc, in, columns, output != null, byKey ? UniqueKey.of(calc) : null);
+    return calc(calc, in, columns, output != null, byKey ? requireNonNull(output).key() : null);
   }
 
   /** The step that makes the rows of an upsert table with this key. */
@@ -176,13 +178,18 @@ record StatelessSteps(Translation translation) {
               .mapToObj(i -> key != null && key.contains(i) ? fitted.get(i).code() : "null")
               .toList();
       code =
-          "%s.flatMap(%s, (r, out) -> { if (r.weight() < 0) UnseenRows.project(r.weight(), out, () -> %s ? %s : null, %s); else if (%3$s) out.emit(%4$s); })"
+          "%s.flatMap(%s, (r, out) -> { if (r.weight() < 0) UnseenRows.project(r.weight(), out, () -> %s ? %s : null, %s, %s); else if (%3$s) out.emit(%4$s); })"
               .formatted(
                   rows,
                   type,
                   "(" + test + ")",
                   result,
-                  key == null ? "null" : "() -> " + DatedCode.derived(row, in.dated(), ofKey, in));
+                  key == null ? "null" : "w -> " + DatedCode.derived(row, in.dated(), ofKey, in, "w"),
+                  key != null
+                      && key.stream()
+                          .map(it -> UniqueKey.source(calc.values().get(it)))
+                          .toList()
+                          .containsAll(Rex.used(List.of(calc.condition()))));
     }
     return translation
         .flow(row, code)
@@ -199,7 +206,7 @@ record StatelessSteps(Translation translation) {
   }
 
   /** Rows whose fields differ only in name have one type to Calcite, but are different records. */
-  private JavaValue inClassOf(JavaValue value, Field field) {
+  JavaValue inClassOf(JavaValue value, Field field) {
     JavaSource source = translation.source();
     return source.boxedType(value.type()).equals(source.boxedType(field.type()))
         ? value

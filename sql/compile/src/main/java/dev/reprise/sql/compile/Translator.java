@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.sql.compile.tables.WrittenTables;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -89,7 +91,14 @@ final class Translator implements Translation {
   private final VersionTables versionTables = new VersionTables();
   private final long shortestLifetimeMillis;
   private ScriptSettings settings;
-  private @Nullable KeyedOutput keyedOutput;
+
+  /** The INSERT that is being translated, if its table keeps rows by a key. */
+  private @Nullable InsertPlan keyedInsert;
+
+  private boolean keyedInsertTakesUpserts;
+
+  /** An INSERT's rows, which are ready for its table but for their doubts. */
+  private record Branch(InsertPlan insert, RowFlow rows, @Nullable Meaning meaning) {}
 
   private record NamedReader(String name, TableReader reader) {}
 
@@ -101,7 +110,7 @@ final class Translator implements Translation {
       PlanStep step, List<PlanStep> inputs, List<RowFlow> flows, Map<String, String> operators) {}
 
   Translator(List<InsertPlan> written) {
-    List<InsertPlan> inserts = new Rivals(written).united();
+    List<InsertPlan> inserts = new Rivals(written).united().stream().map(UnitedBranches::inStep).toList();
     settings = inserts.getFirst().settings();
     source = new JavaSource(settings.planVersion());
     orderNeeds = new OrderNeeds(identities, settings.follows(PlanRule.ORDER_SURVIVES_SHUFFLES));
@@ -120,24 +129,18 @@ final class Translator implements Translation {
     split.forEach(it -> orderNeeds.add(it.steady()));
     split.forEach(it -> dateNeeds.add(it.steady()));
     rivals = new Rivals(inserts);
-    var keyed = new IdentityHashMap<InsertPlan, KeyedOutput>();
     for (VaryingColumns columns : split) {
-      InsertPlan insert = columns.steady();
-      var writer = new TableWriter("", insert.target(), this);
-      if (!insert.key().isEmpty() && !writer.forgets()) {
-        keyed.put(
-            insert,
-            new KeyedOutput(
-                UnseenNeeds.keepsKey(insert),
-                writer.takesUpserts(),
-                writer.takesUpserts() && rivals.sharesItsRows(insert)));
-        unseenNeeds.add(insert, writer.takesUpserts());
+      var writer = new TableWriter("", columns.steady().target(), this);
+      if (!columns.steady().key().isEmpty() && !writer.forgets()) {
+        unseenNeeds.add(columns.steady(), writer.takesUpserts());
       }
     }
-    for (VaryingColumns insert : split) {
-      settings = insert.whole().settings();
-      keyedOutput = keyed.get(insert.steady());
-      source.at(insert.whole().place(), () -> write(insert));
+    Map<Table, List<Branch>> waiting = new HashMap<>();
+    for (VaryingColumns columns : split) {
+      InsertPlan insert = columns.whole();
+      settings = insert.settings();
+      List<Branch> branches = waiting.computeIfAbsent(insert.target(), _ -> new ArrayList<>());
+      source.at(insert.place(), () -> add(columns, branches));
     }
   }
 
@@ -148,17 +151,105 @@ final class Translator implements Translation {
     step.inputs().forEach(this::findScans);
   }
 
-  private RowFlow write(VaryingColumns columns) {
+  /** Translates an INSERT, and writes its rows unless they must wait to be merged with others'. */
+  private Branch add(VaryingColumns columns, List<Branch> waiting) {
+    Table table = columns.whole().target();
+    String name = outputs.computeIfAbsent(table, _ -> outputNames.take(table.name(), ""));
+    var writer = new TableWriter(name, table, this);
+    if (writer.takesUpserts()) {
+      upsertedOutputs.add(JavaSource.quote(name));
+    }
+    Branch branch = branch(columns, writer);
+    if (keyedInsert != null) {
+      noteFilters(keyedInsert, name);
+    }
+    waiting.add(branch);
+    if (!writer.takesUpserts() || waiting.size() >= rivals.mergedWith(columns.whole()).size()) {
+      List<Branch> updating = waiting.stream().filter(it -> it.rows.updates()).toList();
+      if (updating.size() > 1) {
+        waiting.removeAll(updating);
+        write(name, merged(updating), updating.stream().map(Branch::insert).toList());
+      }
+      waiting.forEach(it -> write(name, it, List.of(it.insert)));
+      waiting.clear();
+    }
+    return branch;
+  }
+
+  private void noteFilters(InsertPlan insert, String output) {
+    for (Table input : Rivals.filtered(insert.query())) {
+      outline.filters.add(
+          new CompiledScript.Filter(
+              requireNonNull(readers.get(input)).name,
+              output,
+              Meanings.digest(meanings.rows(insert.query(), true).whole()),
+              WrittenTables.isShared(insert.target()) != null));
+    }
+  }
+
+  private Branch merged(List<Branch> given) {
+    // Stored rows have their branches' numbers, which must outlast a change of the INSERTs' order.
+    List<Branch> branches =
+        given.stream()
+            .sorted(Comparator.comparing(it -> feed(it.rows).updatedBy().toString()))
+            .toList();
+    InsertPlan first = given.getFirst().insert;
+    String operator = operatorNames.take(first.target().name(), "-merge-of-" + branches.size());
+    askOnlyWhetherLate.add(JavaSource.quote(operator));
+    var merge =
+        new MergedInserts(
+                branches.stream().map(Branch::insert).toList(),
+                branches.stream().map(it -> undated(it.rows)).toList(),
+                this);
+    RowFlow rows = merge.merged(operator);
+    outline.addMerge(
+        operator,
+        first.place(),
+        branches.stream().map(it -> feed(it.rows)).toList(),
+        Meaning.of(first.key() + " of " + rows.row().accessors()),
+        branches.stream().map(it -> requireNonNull(it.meaning)).reduce(Meaning.NONE, Meaning::and),
+ merge.mayStartEmpty());
+    feeds.put(rows.variable(), new PipelineOutline.Feed(operator, List.of(operator)));
+    return new Branch(first, rows, Meaning.of(first.key().toString()));
+  }
+
+  private void write(String name, Branch branch, List<InsertPlan> inserts) {
+    InsertPlan insert = branch.insert;
+    settings = insert.settings();
+    var writer = new TableWriter(name, insert.target(), this);
+    boolean upserts = writer.takesUpserts();
+    RowFlow rows = undated(branch.rows);
+    if (!insert.key().isEmpty()
+        && !writer.forgets()
+        && inserts.stream().flatMap(it -> UnseenNeeds.streamsBeneath(it.query())).findAny().isPresent()) {
+      String timely =
+          upserts ? rows.variable() : rows + ".filter(r -> !UnseenRows.comesLate(r.weight()))";
+      // Nothing merges the INSERTs of a changelog, so one might delete a key that another writes.
+      boolean spares = !upserts && rivals.hasCompany(insert);
+      rows =
+          derived(
+              rows,
+              rows.row(),
+              spares ? "Doubts.sparing(" + timely + ")" : Rivals.withoutDoubts(inserts, timely));
+    }
+    outline.addOutput(
+        name,
+        insert.place(),
+        writer.write(rows),
+        upserts ? "upserts" : rows.updates() ? "inserts and retractions" : "inserts",
+        feed(rows),
+        branch.meaning == null ? null : branch.meaning.and(writer.fittings(rows)),
+        upserts);
+  }
+
+  private Branch branch(VaryingColumns columns, TableWriter writer) {
     InsertPlan insert = columns.steady();
     Table table = insert.target();
     PlanStep query = insert.query();
-    String name = outputs.computeIfAbsent(table, _ -> outputNames.take(table.name(), ""));
-    var writer = new TableWriter(name, table, this);
     List<Integer> key = insert.key();
     boolean upserts = writer.takesUpserts();
-    if (upserts) {
-      upsertedOutputs.add(JavaSource.quote(name));
-    }
+    keyedInsert = key.isEmpty() || writer.forgets() ? null : insert;
+    keyedInsertTakesUpserts = upserts;
     RowFlow rows =
         translate(
             query,
@@ -173,9 +264,6 @@ final class Translator implements Translation {
           "%s takes only inserts, but the query updates its rows (in %s); use the format debezium-json or the connector upsert-kafka"
               .formatted(table.name(), String.join(" and ", feed(rows).updatedBy())));
     }
-    if (upserts && rows.upserts() && Rivals.filtersChanges(query)) {
-      rows = derived(rows, rows.row(), rivals.withoutDoubts(insert, rows));
-    }
     Meaning meaning = retractions(query, rows);
     if (upserts && rows.updates() && !rows.upserts()) {
       String operator = operatorNames.take(table.name(), "-upsert");
@@ -188,6 +276,10 @@ final class Translator implements Translation {
           List.of(feed(rows)),
           Meaning.of(key + " of " + rows.row().accessors()),
           meaning);
+      boolean lasts =
+          settings.follows(PlanRule.ROWS_MOVE_BETWEEN_INSERTS)
+              && !settings.stateTtl().isZero()
+              && UnitedBranches.outOfStep(query, identities);
       rows =
           flow(
               rows.row(),
@@ -195,7 +287,7 @@ final class Translator implements Translation {
                   .formatted(
                       DatedCode.incoming(rows, RowKey.keyBy(rows, key), query),
                       JavaSource.quote(operator),
-                      ttl(),
+                      lasts ? "StateTtl.OUT_OF_REACH" : ttl(),
                       rows.row().token()));
       feeds.put(rows.variable(), new PipelineOutline.Feed(operator, List.of(operator)));
     }
@@ -232,20 +324,10 @@ final class Translator implements Translation {
       feeds.put(rows.variable(), given);
       query = columns.whole().query();
     }
-    boolean mustMatch = rows.updates() && !writer.forgets();
-    outline.addOutput(
-        name,
-        insert.place(),
-        writer.write(undated(rows)),
-        upserts ? "upserts" : rows.updates() ? "inserts and retractions" : "inserts",
-        feed(rows),
-        !mustMatch
-            ? null
-            : upserts
-                ? meanings.rows(query, false).and(keyColumns(query, key)).and(writer.fittings(rows))
-                : meaning.and(writer.fittings(rows)),
-        upserts);
-    return rows;
+    if (upserts) {
+      meaning = meanings.rows(query, false).and(keyColumns(query, key));
+    }
+    return new Branch(columns.whole(), rows, rows.updates() && !writer.forgets() ? meaning : null);
   }
 
   private Meaning keyColumns(PlanStep query, List<Integer> key) {
@@ -289,8 +371,16 @@ final class Translator implements Translation {
 
   /** {@code upserts} are the scan's. */
   private RowFlow withOldRows(PlanStep.Scan scan, RowFlow upserts) {
-    return hasOldRows(scan)
-        ? reader(scan).scanWithOldRows(scan).withRoles(upserts.roles(), null)
+    if (hasOldRows(scan)) {
+      return reader(scan).scanWithOldRows(scan).withRoles(upserts.roles(), null);
+    }
+    return scan.table().changes() == Table.Changes.UPSERTS
+            && settings.follows(PlanRule.OLD_ROWS_ARE_PASSED_ON)
+        ? derived(
+            upserts,
+            upserts.row(),
+            "%s.map(%s, r -> r.weight() > 0 ? r.withWeight(Weighted.REPLACES_UNKNOWN) : r)"
+                .formatted(upserts, upserts.row().token()))
         : upserts;
   }
 
@@ -307,11 +397,25 @@ final class Translator implements Translation {
     return keyedOutputOf(underWay.element().step);
   }
 
+  @SuppressWarnings("ReferenceEquality") // The step may be under way already.
   private @Nullable KeyedOutput keyedOutputOf(PlanStep step) {
-    return underWay.stream().allMatch(it -> UnseenNeeds.passesOn(it.step))
-            && UnseenNeeds.streamsBeneath(step).findAny().isPresent()
-        ? keyedOutput
-        : null;
+    if (keyedInsert == null
+        || !underWay.stream().allMatch(it -> UnseenNeeds.passesOn(it.step))
+        || UnseenNeeds.streamsBeneath(step).findAny().isEmpty()) {
+      return null;
+    }
+    Set<Integer> key = new TreeSet<>(keyedInsert.key());
+    for (Frame above : underWay.reversed()) {
+      key = above.step == step ? key : UnseenNeeds.beneath(above.step, key);
+    }
+    boolean throughUnions = settings.follows(PlanRule.OLD_ROWS_ARE_PASSED_ON);
+    return new KeyedOutput(
+        !key.contains(-1)
+                && UnseenNeeds.isKeyOfAStream(step, key)
+                && (throughUnions || UnseenNeeds.keepsKey(keyedInsert))
+            ? key
+            : null,
+        keyedInsertTakesUpserts && !throughUnions);
   }
 
   @Override
@@ -391,9 +495,7 @@ final class Translator implements Translation {
     return identities.of(step)
         + upsertKey
         + (exact || !(step instanceof PlanStep.Calc))
-        + (output != null && (output.sharesItsRows() || !keepsRows(step, upsertKey))
-            ? output
-            : null)
+        + (keepsRows(step, upsertKey) ? null : output)
         + settings.zone()
         + settings.stateTtl();
   }
@@ -493,49 +595,31 @@ final class Translator implements Translation {
         upserts || unseen
             ? source.record(changes.row().fields().subList(0, columns), true)
             : plain.row();
-    // A script that moves to plan version 3 has the state of one operator for both forms.
-    boolean both =
-        unseen && step.need() == PlanStep.Normalize.Need.UNORDERED && rivals.divide(scan.table());
-    boolean dated = givesDates() && (both || !upserts);
-    String identity = identity(step, null, true) + " in both forms";
-    RowFlow rows = both ? translated.get(identity) : null;
-    if (rows == null) {
-      String name = operator("latest", "each key's row");
-      correctRetractions.add(name);
-      RowFlow fed =
-          new Reordering(this)
-              .inTurn(
-                  changes.withRoles(plain.roles(), null),
-                  step.key(),
-                  step.key(),
-                  DatedCode.type(row, dated),
-                  true);
-      String code =
-          "new FolderChanges<>(%s, r -> new FolderChanges.Origin(Arrays.asList(new Object[] {%s}), %s)).%s(%s, %s, %s, r -> %s)"
-              .formatted(
-                  changes.row().token(),
-                  JavaSource.list(step.folders().stream().map(values::get).toList()),
-                  JavaSource.list(values.subList(columns, values.size())),
-                  both ? "inBothForms" : "rows",
-                  RowKey.keyBy(fed, step.key()),
-                  name,
-                  (both ? "" : upserts + ", " + unseen + ", ") + DatedCode.outgoing(row, dated),
-                  row.create(values.subList(0, columns), "1"));
-      rows = flow(row, code).withRoles(fed.roles(), null).asDated(dated);
-      if (both) {
-        String plainName = List.copyOf(underWay.element().operators.keySet()).getLast();
-        feeds.put(rows.variable(), new PipelineOutline.Feed(plainName, List.of(plainName)));
-        translated.put(identity, rows);
-      }
-    }
-    if (both && upserts) {
-      rows = undated(rows);
-      rows = derived(rows, row, "FolderChanges.asUpserts(%s, %s)".formatted(rows, row.token()));
-    } else if (both) {
-      rows =
-          derived(
-              rows, row, DatedCode.weighted(rows, "FolderChanges.amongRetractions(r.weight())"));
-    }
+    boolean dated = givesDates() && !upserts;
+    String name = operator("latest", "each key's row");
+    correctRetractions.add(name);
+    RowFlow fed =
+        new Reordering(this)
+            .inTurn(
+                changes.withRoles(plain.roles(), null),
+                step.key(),
+                step.key(),
+                DatedCode.type(row, dated),
+                true);
+    String code =
+        "new FolderChanges<>(%s, r -> new FolderChanges.Origin(Arrays.asList(new Object[] {%s}), %s)).rows(%s, %s, %s, %s, %s, %s, r -> %s)"
+            .formatted(
+                changes.row().token(),
+                JavaSource.list(step.folders().stream().map(values::get).toList()),
+                JavaSource.list(values.subList(columns, values.size())),
+                RowKey.keyBy(fed, step.key()),
+                name,
+                upserts,
+                unseen,
+                unseen && hasOldRows(scan) ? rivals.historyStarts(scan.table()) : "null",
+                DatedCode.outgoing(row, dated),
+                row.create(values.subList(0, columns), "1"));
+    RowFlow rows = flow(row, code).withRoles(fed.roles(), null).asDated(dated);
     if (unseen) {
       withUnseenRows.put(rows.variable(), upserts ? row : plain.row());
     }

@@ -43,6 +43,20 @@ final class UnseenNeeds {
     return new TreeSet<>(insert.key()).equals(UniqueKey.of(insert.query()));
   }
 
+  /** Whether these columns of the step are the key of a change stream beneath it. */
+  static boolean isKeyOfAStream(PlanStep step, Set<Integer> columns) {
+    return passesOn(step)
+        ? step.inputs().stream().anyMatch(it -> isKeyOfAStream(it, beneath(step, columns)))
+        : streamsBeneath(step).findAny().isPresent() && columns.equals(UniqueKey.of(step));
+  }
+
+  /** The columns of its inputs that a step passes on as these. One that it computes is -1. */
+  static Set<Integer> beneath(PlanStep step, Set<Integer> columns) {
+    return step instanceof PlanStep.Calc it
+        ? new TreeSet<>(columns.stream().map(i -> i < 0 ? i : UniqueKey.source(it.values().get(i))).toList())
+        : columns;
+  }
+
   /** Whether the step takes each row by itself, and gives at most one for it. */
   static boolean passesOn(PlanStep step) {
     return step instanceof PlanStep.Union
@@ -85,7 +99,7 @@ final class UnseenNeeds {
       required.add("(" + String.join(" || ", known) + ")");
     }
     String kept =
-        "%s.filter(r -> !UnseenRows.is(r.weight()) || %s)"
+        "%s.filter(r -> !UnseenRows.isHint(r.weight()) && (!UnseenRows.is(r.weight()) || %s))"
             .formatted(flow, String.join(" && ", required));
     return whole.equals(flow.row())
         ? kept

@@ -155,22 +155,20 @@ class EarlierRowsTest {
   }
 
   @Test
+  void aFilterKnowsAKeyThatHasFailedItThoughOldRowsWereSaidToBeWhole() {
+    try (var test =
+        TestPipeline.of(script(Input.EXACT, false, "INSERT INTO o " + Query.FILTERED.text))) {
+      test.send("t", debezium("c", 1, null, 0, 0), debezium("u", 1, null, 0, 1));
+      assertThat(test.messages("o")).isEmpty();
+    }
+  }
+
+  @Test
   void aRowThatNeverPassedIsNotDeleted() {
     try (var test =
         TestPipeline.of(script(Input.TOPIC, false, "INSERT INTO o " + Query.FILTERED.text))) {
       test.send("t", debezium("c", 1, null, 0, 0), debezium("u", 2, 0, 0, 1));
       assertThat(test.send("t", debezium("d", 2, 0, null, 2)).messages("o")).isEmpty();
-    }
-  }
-
-  /** A deletion that waited for the new row could be read after another INSERT's copy of that. */
-  @Test
-  void filtersThatShareATableDeleteByTheOldRow() {
-    String inserts = TWO_FILTERS.replace("n = 2", "n >= 2");
-    try (var test = TestPipeline.of(script(Input.EXACT, false, inserts))) {
-      assertThat(test.send("t", debezium("u", 7, 2, 3, 0)).messages("o"))
-          .extracting(it -> it.value() == null)
-          .containsExactly(true, false);
     }
   }
 
@@ -190,14 +188,15 @@ class EarlierRowsTest {
         "CREATE TABLE p WITH ('topic' = 'p', 'sink.shared' = 'false') LIKE o; INSERT INTO p SELECT"
             + " * FROM t WHERE n = 1; INSERT INTO o SELECT * FROM u"
       })
-  void aFilterInDoubtSparesAnotherInsertsRow(String others) {
+  void aFilterInDoubtAsksBeforeItDeletesWhatMayBeAnotherInsertsRow(String others) {
     SqlScript script =
         script(
             Input.TOPIC,
             false,
             "CREATE TABLE u LIKE t; " + others + "; INSERT INTO o SELECT * FROM t WHERE n = 1");
     try (var test = TestPipeline.of(script)) {
-      assertThat(test.send("t", debezium("u", 7, null, 2, 0)).messages("o")).isEmpty();
+      assertThatThrownBy(() -> test.send("t", debezium("u", 7, null, 2, 0)).finish())
+          .hasMessageContaining("give o the option 'sink.shared'");
     }
   }
 
@@ -227,9 +226,6 @@ class EarlierRowsTest {
         .hasMessageContaining("give p the option 'sink.shared'");
   }
 
-  /**
-   * The folder's one operator then feeds a filter of upserts, a copy, and filters of retractions.
-   */
   @ParameterizedTest
   @EnumSource(names = {"FOLDER", "TERSE_FOLDER"})
   void aFolderThatFiltersDivideIsKeptOnceForAllItsOutputs(Input input) throws IOException {
@@ -239,8 +235,8 @@ class EarlierRowsTest {
             false,
             "CREATE TABLE p WITH ('topic' = 'p', 'sink.shared' = 'false') LIKE o;"
                 + " CREATE TABLE q WITH ('topic' = 'q') LIKE o; INSERT INTO q SELECT * FROM t;"
-                + " INSERT INTO p SELECT * FROM t WHERE n = 1; INSERT INTO o SELECT * FROM t WHERE"
-                + " n = 1; INSERT INTO o SELECT * FROM t WHERE n = 7");
+                + " INSERT INTO p SELECT * FROM t WHERE n = 1; "
+                + TWO_FILTERS.replace("= 2", "= 7").replace("INTO o ", "INTO o " + shared(false)));
     assertThat(Dataflow.of(script.get(), Map.of()).plan(1, Map.of()).operators())
         .filteredOn(it -> it.name().startsWith("t-latest"))
         .hasSize(1);
@@ -257,16 +253,15 @@ class EarlierRowsTest {
       assertThat(apply(test.finish().messages("q"), new TreeMap<>(before))).isEqualTo(table);
       before.values().removeIf(it -> it != 1);
       table.values().removeIf(it -> it != 1);
-      for (String output : input.terse ? List.of("p") : List.of("p", "o")) {
+      for (String output : List.of("p", "o")) {
         assertThat(apply(test.messages(output), new TreeMap<>(before))).as(output).isEqualTo(table);
       }
     }
   }
 
-  /** The third INSERT's filter is a new operator then, which has not had the folder's rows. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRowLeavesAFilterThatTheMoveToVersion3HasEmptied(boolean terse) throws IOException {
+  void aRowLeavesAFilterThatAThirdInsertSharesAfterTheMoveToVersion3(boolean terse) throws IOException {
     String text =
         tables(FILES, UPSERTS)
             + "CREATE TABLE p WITH ('topic' = 'p') LIKE o; "
@@ -274,9 +269,7 @@ class EarlierRowsTest {
             + "; INSERT INTO p SELECT * FROM t WHERE n = 1";
     try (var test = TestPipeline.of(SqlScript.of(text, 2))) {
       test.send("t", debezium("c", 7, null, 1, 0), debezium("c", 8, null, 2, 1));
-      test.keepState("p-filter", "t-latest")
-          .upgrade(
-              SqlScript.of("SET 'reprise.plan-version' = '3';" + text), "o-filter", "o-filter-2");
+      test.upgrade(SqlScript.of("SET 'reprise.plan-version' = '3';" + text));
       test.send("t", debezium("u", 7, terse ? null : 1, 3, 2));
       test.send("t", debezium("u", 8, terse ? null : 2, 3, 3));
       assertThat(test.messages("p")).hasSize(2);
@@ -313,7 +306,8 @@ class EarlierRowsTest {
         "CREATE TABLE p WITH ('topic' = 'p', 'sink.shared' = 'false') LIKE o;"
             + " INSERT INTO p SELECT * FROM t WHERE n = 1; CREATE TABLE u LIKE t;"
             + " INSERT INTO o SELECT * FROM u; ";
-    try (var test = TestPipeline.of(script(Input.TOPIC, false, own + others))) {
+    String inserts = (own + others).replace("INTO o ", "INTO o " + shared(true));
+    try (var test = TestPipeline.of(script(Input.TOPIC, false, inserts))) {
       test.send("t", debezium("u", 7, null, 3, 0));
       assertThat(test.messages("p")).extracting(Message::value).containsExactly((byte[]) null);
       assertThat(test.messages("o")).isEmpty();
@@ -321,14 +315,14 @@ class EarlierRowsTest {
   }
 
   @Test
-  void aTableThatIsDeclaredTwiceIsOneOutputForTheFiltersThatDivideIt() {
+  void aTableThatIsDeclaredTwiceIsOneOutputForTheFiltersThatDivideIt() throws IOException {
     String inserts =
         " LIKE o; INSERT INTO o SELECT * FROM t WHERE n = 1;"
             + " INSERT INTO p SELECT * FROM t WHERE n >= 2";
     try (var test = TestPipeline.of(script(Input.EXACT, false, "CREATE TABLE p" + inserts))) {
-      assertThat(test.send("t", debezium("u", 7, 2, 3, 0)).messages("o"))
-          .extracting(it -> it.value() == null)
-          .containsExactly(true, false);
+      test.send("t", debezium("c", 7, null, 2, 0), debezium("u", 7, 2, 1, 1));
+      test.send("t", debezium("c", 8, null, 1, 2), debezium("u", 8, 1, 2, 3));
+      assertThat(apply(test.messages("o"), new TreeMap<>())).isEqualTo(Map.of(7, 1, 8, 2));
     }
     assertThatThrownBy(() ->
             script(

@@ -45,7 +45,8 @@ class UpsertOutputsTest {
     String script =
         "SET '%s' = '%s';".formatted(option, value)
             + TABLES.formatted(debezium ? FOLDER : UPSERTS, UPSERTS)
-            + "INSERT INTO o /*+ OPTIONS('sink.shared' = 'false') */"
+            + "INSERT INTO o"
+            + (!debezium && value.equals("1 h") ? " /*+ OPTIONS('sink.shared' = 'false') */" : "")
             + " SELECT id, 12 / n, 'x' FROM t WHERE n <> 0";
     var random = new Random(1);
     List<@Nullable String> expected = new ArrayList<>();

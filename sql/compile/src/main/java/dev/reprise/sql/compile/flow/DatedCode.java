@@ -57,22 +57,15 @@ public final class DatedCode {
 
   /** Makes a record of these values, with the weight and the dates of a flow's {@code r}. */
   public static String derived(RowClass row, boolean dated, List<?> values, RowFlow from) {
-    String weight = from.row().weight("r");
+    return derived(row, dated, values, from, from.row().weight("r"));
+  }
+
+  /** Makes a record of these values and this weight, with the dates of a flow's {@code r}. */
+  public static String derived(
+      RowClass row, boolean dated, List<?> values, RowFlow from, String weight) {
     return dated
         ? row.createDated(values, weight, from.dated() ? dates(from) : "null")
         : row.create(values, weight);
-  }
-
-  /** The code of a flow whose records each get the weight that this code gives for {@code r}. */
-  public static String weighted(RowFlow flow, String weight) {
-    RowClass row = flow.row();
-    return "%s.map(%s, r -> %s)"
-        .formatted(
-            flow,
-            token(row, flow.dated()),
-            flow.dated()
-                ? row.createDated(row.values("r"), weight, dates(flow))
-                : row.create(row.values("r"), weight));
   }
 
   /** The code of a dated flow's changes, which keep their dates. */

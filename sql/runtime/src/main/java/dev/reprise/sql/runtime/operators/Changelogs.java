@@ -59,6 +59,9 @@ public final class Changelogs {
       }
       Weights.emit(out, old == null ? null : old.withWeight(-1));
       out.emit(state.set(row));
+      if (old == null && change.weight() == Weighted.REPLACES_UNKNOWN) {
+        out.emit(row.withWeight(Weighted.UNSEEN_REPLACED));
+      }
     } else if (old == null) {
       Weights.emit(out, givesUnseen ? UnseenRows.marked(change) : null);
     } else if (!UnseenRows.is(change.weight())) {

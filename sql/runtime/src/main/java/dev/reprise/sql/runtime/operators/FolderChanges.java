@@ -1,5 +1,6 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.Emitter;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.Flow;
@@ -95,63 +96,32 @@ public final class FolderChanges<C extends Weighted<C>> {
    * @param upserts whether to leave out the retraction of a row that is replaced
    * @param givesUnseen whether to give the retractions of {@link UnseenRows} too. Among upserts, a
    *     deletion is given anyway
+   * @param earlier null unless updates come with their old rows
    */
   public <K, R extends Weighted<R>, D> Flow<D> rows(
       KeyedFlow<K, C> changes,
       String name,
       boolean upserts,
       boolean givesUnseen,
+      @Nullable HistoryStarts earlier,
       Outgoing<R, D> results,
       Function<C, R> rowOf) {
-    return rows(changes, name, upserts, givesUnseen, false, results, rowOf);
-  }
-
-  /** As {@link #rows}, for both {@link #asUpserts} and {@link #amongRetractions} to take from. */
-  public <K, R extends Weighted<R>, D> Flow<D> inBothForms(
-      KeyedFlow<K, C> changes, String name, Outgoing<R, D> results, Function<C, R> rowOf) {
-    return rows(changes, name, false, true, true, results, rowOf);
-  }
-
-  /** They keep their old rows, for a filter that an upgrade has started empty. */
-  public static <R extends Weighted<R>> Flow<R> asUpserts(Flow<R> both, Class<R> type) {
-    return both.map(
-        type,
-        it ->
-            switch (it.weight()) {
-              case Weighted.REPLACED -> it.withWeight(Weighted.UNSEEN_OLD);
-              case Weighted.UNSEEN_DELETED -> it.withWeight(-1);
-              default -> it;
-            });
-  }
-
-  /** The weight that such a row has among retractions. */
-  public static int amongRetractions(int weight) {
-    return switch (weight) {
-      case Weighted.REPLACED -> -1;
-      case Weighted.REPLACES_UNKNOWN -> 1;
-      default -> weight;
-    };
-  }
-
-  private <K, R extends Weighted<R>, D> Flow<D> rows(
-      KeyedFlow<K, C> changes,
-      String name,
-      boolean upserts,
-      boolean givesUnseen,
-      boolean both,
-      Outgoing<R, D> results,
-      Function<C, R> rowOf) {
-    return changes
-        .keeping(hidden, starts, lacksStart)
+    KeyedFlow<K, C> kept = changes.keeping(hidden, starts, lacksStart);
+    return (earlier == null ? kept : kept.keeping(HistoryStarts.TIMER))
         .process(
             name,
             type,
             results.type(),
-            (given, state, out) -> {
+            (given, state, records) -> {
+              Emitter<R> out = it -> records.emit(results.record().of(it, null));
               boolean unseen = state.get() == null;
+              boolean earliest = earlier != null && !unseen && isEarliest(given, state);
               if (unseen && given.weight() < 0 && (upserts || givesUnseen)) {
                 R gone = rowOf.apply(given).withWeight(given.weight());
-                out.emit(results.record().of(upserts ? gone : UnseenRows.marked(gone), null));
+                out.emit(upserts ? gone : UnseenRows.marked(gone));
+              } else if (earliest) {
+                int weight = given.weight() == -1 ? Weighted.EARLIER_DELETED : Weighted.EARLIER_ROW;
+                out.emit(rowOf.apply(given).withWeight(weight));
               }
               if (UnseenRows.is(given.weight())) {
                 return;
@@ -168,28 +138,57 @@ public final class FolderChanges<C extends Weighted<C>> {
               C after = verdict.run().change();
               R old = before == null || before.weight() < 0 ? null : rowOf.apply(before);
               R now = after.weight() < 0 ? null : rowOf.apply(after);
-              if (Objects.equals(old, now)) {
-                if (now != null && results.dated()) {
-                  out.emit(results.record().of(now, Dates.REPEAT));
+              if (!Objects.equals(old, now)) {
+                Weights.emit(out, old != null && (now == null || !upserts) ? old.withWeight(-1) : null);
+                Weights.emit(out, now);
+              } else if (now != null && (earliest || (upserts && earlier != null))) {
+                giveAgain(now, upserts, out);
+              } else if (now != null && results.dated()) {
+                records.emit(results.record().of(now, Dates.REPEAT));
+              }
+              if (earlier != null && (unseen || earliest)) {
+                if (earliest && now == null) {
+                  out.emit(rowOf.apply(after).withWeight(Weighted.EARLIER_DELETED));
                 }
-                return;
-              }
-              if (old != null && (now == null || !upserts)) {
-                int weight = both && now != null ? Weighted.REPLACED : -1;
-                out.emit(results.record().of(old.withWeight(weight), null));
-              }
-              if (now != null) {
-                R shown = unseen && (upserts || both) ? now.withWeight(given.weight()) : now;
-                out.emit(results.record().of(shown, null));
+                earlier.note(given.weight() == Weighted.REPLACES_UNKNOWN, now, state, out);
               }
             },
-            (_, _, _) -> {
+            (_, state, records) -> {
+              if (earlier != null && state.get(HistoryStarts.TIMER).firing() != null) {
+                C last = requireNonNull(state.get());
+                R row = rowOf.apply(last);
+                Emitter<R> out = it -> records.emit(results.record().of(it, null));
+                if (last.weight() > 0) {
+                  giveAgain(row, upserts, out);
+                }
+                out.emit(row.withWeight(last.weight() > 0 ? Weighted.UNSEEN_REPLACED : Weighted.EARLIER_DELETED));
+                return;
+              }
               throw new IllegalArgumentException(
                   "a snapshot's row has no ts_ms, and its key's changes in other partitions begin"
                       + " with an update or a deletion whose old row is not known, so nothing says"
                       + " which came first; give the snapshot's rows a ts_ms, or the changes their"
                       + " whole old rows");
             });
+  }
+
+  /** For an operator that judges a key's earlier rows, and may have let its live one expire. */
+  private static <R extends Weighted<R>> void giveAgain(R row, boolean upserts, Emitter<R> out) {
+    if (!upserts) {
+      out.emit(row.withWeight(-1));
+    }
+    out.emit(upserts ? row.withWeight(Weighted.UNCHANGED) : row);
+  }
+
+  /** Whether a change comes before all that its key has had. */
+  private boolean isEarliest(C change, KeyState<C> state) {
+    Mark mark = markOf(change, origin.apply(change));
+    for (Start start : state.get(starts)) {
+      if (start.first.isSnapshot() || !(mark.isSnapshot() || mark.isBefore(start.first))) {
+        return false;
+      }
+    }
+    return state.get(starts).size() > 0;
   }
 
   /**

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public record StateTtl(long millis, long step, boolean byAlarms) {
   public static final StateTtl NONE = new StateTtl(0);
 
+  /** For state that is stored with its deadlines, and yet must not expire. */
+  public static final StateTtl OUT_OF_REACH = new StateTtl(1L << 43).withAlarms();
+
   /** A row is renewed at most so often in a lifetime. */
   private static final int RENEWALS = 8;
 

@@ -14,10 +14,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A key's value is the row that has passed. With the weight {@link Weighted#UNSEEN_OLD}, it is
  * an earlier row that would have passed. With -1, it says that the output has no row.
  *
- * @param exact whether each change has its whole old row, so that a key which fails needs no value
+ * @param wholeDeletions whether a deletion has its whole row
+ * @param notesFailures whether a key that fails gets a value, since its next change may not say
+ *     what it replaces
+ * @param repeats whether to give a row that passes again, as {@link Weighted#UNCHANGED}
  * @param ttl a row of a key that has no value may replace one that has expired
  */
-public record UpsertFilter<R extends Weighted<R>>(Predicate<R> test, boolean exact, StateTtl ttl) {
+public record UpsertFilter<R extends Weighted<R>>(
+    Predicate<R> test,
+    boolean wholeDeletions,
+    boolean notesFailures,
+    boolean repeats,
+    StateTtl ttl) {
   /** Some results are {@link Weighted#IN_DOUBT}, and each output settles those for itself. */
   public <K> Flow<R> of(KeyedFlow<K, R> upserts, String name, Class<R> type) {
     return new ExpiringKeys<K, R, R, R, R, R>(
@@ -25,42 +33,35 @@ public record UpsertFilter<R extends Weighted<R>>(Predicate<R> test, boolean exa
         .process(name, type);
   }
 
-  /** For a table that nothing else writes. */
-  public static <R extends Weighted<R>> Flow<R> deletingInDoubt(Flow<R> rows, Class<R> type) {
-    return rows.map(type, it -> it.weight() == Weighted.IN_DOUBT ? it.withWeight(-1) : it);
-  }
-
-  /** For a table in which the key may be another writer's. */
-  public static <R extends Weighted<R>> Flow<R> sparingInDoubt(Flow<R> rows) {
-    return rows.filter(it -> it.weight() != Weighted.IN_DOUBT);
-  }
-
-  /** For a table of which nobody has said either. */
-  public static <R extends Weighted<R>> Flow<R> stoppingInDoubt(Flow<R> rows, String question) {
-    return rows.filter(it -> {
-      if (it.weight() == Weighted.IN_DOUBT) {
-        throw new IllegalArgumentException(question);
-      }
-      return true;
-    });
-  }
-
   private void take(R change, KeyState<R> state, Emitter<R> out) {
     R held = state.get();
-    if (UnseenRows.is(change.weight()) && change.weight() != Weighted.IN_DOUBT) {
-      if (held == null && test.test(change)) {
-        state.set(change);
-      } else if (held == null && !exact) {
+    int weight = change.weight();
+    if (weight == Weighted.UNSEEN_REPLACED) {
+      Weights.emit(out, test.test(change) ? null : change.withWeight(Weighted.IN_DOUBT));
+    } else if (weight == Weighted.EARLIER_DELETED) {
+      if (held == null || held.weight() != 1) {
+        state.remove();
+        out.emit(change.withWeight(-1));
+      }
+    } else if (weight == Weighted.UNSEEN_OLD || weight == Weighted.EARLIER_ROW) {
+      // A row or a deletion follows, which decides.
+      if ((held == null || held.weight() == -1) && test.test(change)) {
+        state.set(change.withWeight(Weighted.UNSEEN_OLD));
+      } else if (held == null && notesFailures) {
         state.set(change.withWeight(-1));
       }
-    } else if (change.weight() > 0 && test.test(change)) {
+    } else if (weight > 0 && test.test(change)) {
       R row = state.set(change.withWeight(1));
-      Weights.emit(out, row.equals(held) ? null : row);
+      if (!row.equals(held)) {
+        out.emit(row);
+      } else if (repeats) {
+        out.emit(row.withWeight(Weighted.UNCHANGED));
+      }
     } else {
       Weights.emit(out, held == null ? deletionOfUnknown(change) : deletionOf(held));
-      if (ttl.expires() || (change.weight() > 0 && !exact)) {
+      if (notesFailures && (weight > 0 || ttl.expires())) {
         state.set(change.withWeight(-1));
-      } else {
+      } else if (held != null) {
         state.remove();
       }
     }
@@ -71,9 +72,10 @@ public record UpsertFilter<R extends Weighted<R>>(Predicate<R> test, boolean exa
   }
 
   private @Nullable R deletionOfUnknown(R change) {
-    if (change.weight() == -1) {
-      return !exact || test.test(change) ? change : null;
-    }
-    return ttl.expires() || change.weight() != 1 ? change.withWeight(Weighted.IN_DOUBT) : null;
+    return switch (change.weight()) {
+      case -1 -> !wholeDeletions || test.test(change) ? change : null;
+      case Weighted.REPLACES_UNKNOWN, Weighted.IN_DOUBT -> change.withWeight(Weighted.IN_DOUBT);
+      default -> ttl.expires() ? change.withWeight(Weighted.IN_DOUBT) : null;
+    };
   }
 }

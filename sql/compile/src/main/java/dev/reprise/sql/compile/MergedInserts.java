@@ -1,0 +1,88 @@
+package dev.reprise.sql.compile;
+
+import dev.reprise.sql.compile.code.JavaSource;
+import dev.reprise.sql.compile.code.JavaValue;
+import dev.reprise.sql.compile.code.RowClass;
+import dev.reprise.sql.compile.flow.RowFlow;
+import dev.reprise.sql.compile.flow.RowKey;
+import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.InsertPlan;
+import dev.reprise.sql.plan.catalog.Table;
+import dev.reprise.sql.plan.steps.Calcs;
+import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/**
+ * Writes the one operator that decides the keys of a table which several INSERTs update.
+ *
+ * @param upserts each INSERT's
+ */
+record MergedInserts(List<InsertPlan> inserts, List<RowFlow> upserts, Translation translation) {
+  /** The table's upserts. Each has one more column, with the number of its INSERT. */
+  RowFlow merged(String operator) {
+    Table table = inserts.getFirst().target();
+    List<Field> fields = new ArrayList<>();
+    table.written().forEach(it -> fields.add(new Field(it.name().text(), holding(it.type()))));
+    int width = fields.size();
+    fields.add(new Field("insert_number", SqlTypes.of(SqlTypeName.INTEGER)));
+    RowClass row = translation.source().record(fields, true);
+    var steps = new StatelessSteps(translation);
+    String all = "";
+    for (int number = 0; number < upserts.size(); number++) {
+      RowFlow rows = upserts.get(number);
+      List<Object> values = new ArrayList<>();
+      for (JavaValue value : rows.row().values("r")) {
+        values.add(steps.inClassOf(value, fields.get(values.size())));
+      }
+      values.add(number);
+      String numbered =
+          "%s.map(%s, r -> %s)".formatted(rows, row.token(), row.create(values, "r.weight()"));
+      all = number == 0 ? numbered : all + ".union(" + numbered + ")";
+    }
+    boolean expires =
+        mayStartEmpty()
+            && inserts.stream()
+                .anyMatch(it -> !it.settings().stateTtl().isZero() && !UnitedBranches.neverExpire(it.query()));
+    String name = JavaSource.quote(operator);
+    String question = Rivals.question(inserts);
+    if (question != null) {
+      translation.settleAtBarriers(name, JavaSource.quote(question));
+    }
+    return translation.flow(
+        row,
+        "new MergedUpserts<>(%s, r -> %s, %s).of(%s, %s, %s)"
+            .formatted(
+                row.token(),
+                row.get("r", width),
+                question == null ? "null" : JavaSource.quote(question),
+                RowKey.keyBy(translation.flow(row, all), inserts.getFirst().key()),
+                name,
+                expires ? translation.ttl() : "StateTtl.NONE"));
+  }
+
+  /**
+   * Whether the operator can do without the INSERTs' earlier rows. It can't if one may doubt a key
+   * at a change that another, such as a join, gives no sign of.
+   */
+  boolean mayStartEmpty() {
+    return inserts.stream().allMatch(it -> Calcs.scanBeneath(it.query()) != null)
+        || inserts.stream()
+            .flatMap(it -> Rivals.filtered(it.query()).stream())
+            .allMatch(Table::hasExactChanges);
+  }
+
+  /** Text is fitted to its column only as it is written, and a deletion has only its key. */
+  private static RelDataType holding(RelDataType column) {
+    return SqlTypes.nullable(
+        SqlTypeUtil.isString(column)
+            ? SqlTypes.of(
+                SqlTypeUtil.isCharacter(column) ? SqlTypeName.VARCHAR : SqlTypeName.VARBINARY,
+                Integer.MAX_VALUE)
+            : column);
+  }
+}
