@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.protocol.access.Need;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Gate;
