@@ -63,7 +63,9 @@ class SqlIT {
         CREATE TABLE o WITH ('path' = 'o'%s) LIKE t;
         INSERT INTO o SELECT * FROM t WHERE g = %d
         """;
-    Files.createDirectory(dir.resolve("t"));
+    Files.writeString(
+        Files.createDirectory(dir.resolve("t")).resolve("a.json"),
+        "{\"op\":\"c\",\"after\":{\"id\":1,\"g\":1}}\n");
     Files.writeString(dir.resolve("one.sql"), script.formatted("", 1));
     Files.writeString(dir.resolve("two.sql"), script.formatted("", 2));
     shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
@@ -73,7 +75,10 @@ class SqlIT {
         .contains("one already copies rows of t", "one script");
 
     Files.writeString(dir.resolve("two.sql"), script.formatted(", 'sink.shared' = 'true'", 2));
-    shell.ok("submit", "two.sql", "--name", "two", "--parallelism", 1);
+    // Unlike a table or a topic, a folder has one writer, which a later check says.
+    assertThat(shell.run("submit", "two.sql", "--name", "two").exitedWith(2).err())
+        .contains("is in use by")
+        .doesNotContain("already copies");
   }
 
   @Test
