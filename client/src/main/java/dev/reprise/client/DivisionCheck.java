@@ -42,7 +42,8 @@ record DivisionCheck(
             .filter(it ->
                 before == null
                     || !filtersOf(before.file()).contains(it)
-                    || !Objects.equals(before.outputs().get(it.output()), job.outputs().get(it.output())))
+                    || !Objects.equals(
+                        before.outputs().get(it.output()), job.outputs().get(it.output())))
             .toList();
     if (!added.isEmpty()) {
       String origin = before == null ? job.name() : before.name();
@@ -72,10 +73,10 @@ record DivisionCheck(
       for (CodeFile.Filter filter : filters) {
         if (divides(filter, other)) {
           throw new IllegalArgumentException(
-              ("%1$s already copies rows of %2$s to the table of %3$s, and a row that an update takes"
-                      + " from one pipeline's filter to the other's could be lost. Write the INSERTs as"
-                      + " one script. If no row ever moves between them, give %3$s the option"
-                      + " 'sink.shared' = 'true', or 'false' if this pipeline replaces %1$s")
+              ("%1$s already copies rows of %2$s to the table of %3$s, and a row that an update"
+                   + " takes from one pipeline's filter to the other's could be lost. Write the"
+                   + " INSERTs as one script. If no row ever moves between them, give %3$s the"
+                   + " option 'sink.shared' = 'true', or 'false' if this pipeline replaces %1$s")
                   .formatted(other.name(), filter.input(), filter.output()));
         }
       }

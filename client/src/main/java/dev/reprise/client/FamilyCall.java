@@ -75,7 +75,8 @@ public interface FamilyCall {
 
   /** Has it {@link #run} wherever the whole store can be seen. */
   default long make(ClusterClient client, Store store) throws IOException {
-    List<Member> able = store instanceof ClusterStore ? ableNodes(client.overview(), firstLevel()) : List.of();
+    List<Member> able =
+        store instanceof ClusterStore ? ableNodes(client.overview(), firstLevel()) : List.of();
     if (able.isEmpty()) {
       return run(store, client::marks);
     }

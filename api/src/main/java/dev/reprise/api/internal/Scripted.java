@@ -56,7 +56,8 @@ public interface Scripted {
    *
    * @param functions the classes of the user's functions that its meaning depends on
    * @param updateFunctions those that the retractions which it gets depend on
-   * @param byKey whether it is an output, or the operator before one, in which a row replaces any that has its key
+   * @param byKey whether it is an output, or the operator before one, in which a row replaces any
+   *     that has its key
    */
   record Basis(
       String meaning,

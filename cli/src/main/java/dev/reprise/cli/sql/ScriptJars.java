@@ -41,7 +41,8 @@ final class ScriptJars {
               .withPlanVersion(PlanRule.toStore(compiled.settings().planVersion()))
               .withFilters(
                   compiled.filters().stream()
-                      .map(it -> new CodeFile.Filter(it.input(), it.output(), it.choice(), it.answered()))
+                      .map(it ->
+                          new CodeFile.Filter(it.input(), it.output(), it.choice(), it.answered()))
                       .toList())
               .withUrls(ScriptUrls.storable(compiled.inputs(), compiled.outputs())));
     } catch (SqlRefused e) {

@@ -1,8 +1,8 @@
 package dev.reprise.sql.compile;
 
-import java.util.List;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 

@@ -47,7 +47,8 @@ record MergedInserts(List<InsertPlan> inserts, List<RowFlow> upserts, Translatio
     boolean expires =
         mayStartEmpty()
             && inserts.stream()
-                .anyMatch(it -> !it.settings().stateTtl().isZero() && !UnitedBranches.neverExpire(it.query()));
+                .anyMatch(it ->
+                    !it.settings().stateTtl().isZero() && !UnitedBranches.neverExpire(it.query()));
     String name = JavaSource.quote(operator);
     String question = Rivals.question(inserts);
     if (question != null) {

@@ -1,12 +1,12 @@
 package dev.reprise.sql.compile;
 
-import java.util.ArrayList;
 import static dev.reprise.sql.compile.code.JavaSource.quote;
 
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.syntax.Place;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,9 +63,22 @@ final class PipelineOutline {
     addOperator(name, place, work, state, feeds, meaning, updates, false);
   }
 
-  void addMerge(String name, Place place, List<Feed> feeds, Meaning meaning, Meaning updates, boolean mayStartEmpty) {
+  void addMerge(
+      String name,
+      Place place,
+      List<Feed> feeds,
+      Meaning meaning,
+      Meaning updates,
+      boolean mayStartEmpty) {
     addOperator(
-        name, place, "merge the INSERTs' upserts", "each key's row of each INSERT", feeds, meaning, updates, mayStartEmpty);
+        name,
+        place,
+        "merge the INSERTs' upserts",
+        "each key's row of each INSERT",
+        feeds,
+        meaning,
+        updates,
+        mayStartEmpty);
   }
 
   private void addOperator(

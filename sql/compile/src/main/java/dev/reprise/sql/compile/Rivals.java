@@ -1,23 +1,20 @@
 package dev.reprise.sql.compile;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
-import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.tables.WrittenTables;
 import dev.reprise.sql.plan.InsertPlan;
 import dev.reprise.sql.plan.catalog.Table;
-import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.steps.UniqueKey;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows who else writes an INSERT's table. That goes by where the table is, and never by what the

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.sql.plan.catalog.ScriptSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -16,6 +15,7 @@ import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.functions.FlinkOperators;
 import dev.reprise.sql.plan.steps.Calcs;
@@ -184,7 +184,9 @@ record StatelessSteps(Translation translation) {
                   type,
                   "(" + test + ")",
                   result,
-                  key == null ? "null" : "w -> " + DatedCode.derived(row, in.dated(), ofKey, in, "w"),
+                  key == null
+                      ? "null"
+                      : "w -> " + DatedCode.derived(row, in.dated(), ofKey, in, "w"),
                   key != null
                       && key.stream()
                           .map(it -> UniqueKey.source(calc.values().get(it)))

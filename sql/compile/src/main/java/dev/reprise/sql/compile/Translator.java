@@ -1,7 +1,5 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.sql.compile.tables.WrittenTables;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -22,6 +20,7 @@ import dev.reprise.sql.compile.stateful.StatefulSteps;
 import dev.reprise.sql.compile.tables.ReadTimes;
 import dev.reprise.sql.compile.tables.TableReader;
 import dev.reprise.sql.compile.tables.TableWriter;
+import dev.reprise.sql.compile.tables.WrittenTables;
 import dev.reprise.sql.plan.InsertPlan;
 import dev.reprise.sql.plan.catalog.ScriptSettings;
 import dev.reprise.sql.plan.catalog.Table;
@@ -34,10 +33,10 @@ import dev.reprise.sql.plan.syntax.SqlRefused;
 import java.net.URLDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -110,7 +109,8 @@ final class Translator implements Translation {
       PlanStep step, List<PlanStep> inputs, List<RowFlow> flows, Map<String, String> operators) {}
 
   Translator(List<InsertPlan> written) {
-    List<InsertPlan> inserts = new Rivals(written).united().stream().map(UnitedBranches::inStep).toList();
+    List<InsertPlan> inserts =
+        new Rivals(written).united().stream().map(UnitedBranches::inStep).toList();
     settings = inserts.getFirst().settings();
     source = new JavaSource(settings.planVersion());
     orderNeeds = new OrderNeeds(identities, settings.follows(PlanRule.ORDER_SURVIVES_SHUFFLES));
@@ -198,9 +198,9 @@ final class Translator implements Translation {
     askOnlyWhetherLate.add(JavaSource.quote(operator));
     var merge =
         new MergedInserts(
-                branches.stream().map(Branch::insert).toList(),
-                branches.stream().map(it -> undated(it.rows)).toList(),
-                this);
+            branches.stream().map(Branch::insert).toList(),
+            branches.stream().map(it -> undated(it.rows)).toList(),
+            this);
     RowFlow rows = merge.merged(operator);
     outline.addMerge(
         operator,
@@ -208,7 +208,7 @@ final class Translator implements Translation {
         branches.stream().map(it -> feed(it.rows)).toList(),
         Meaning.of(first.key() + " of " + rows.row().accessors()),
         branches.stream().map(it -> requireNonNull(it.meaning)).reduce(Meaning.NONE, Meaning::and),
- merge.mayStartEmpty());
+        merge.mayStartEmpty());
     feeds.put(rows.variable(), new PipelineOutline.Feed(operator, List.of(operator)));
     return new Branch(first, rows, Meaning.of(first.key().toString()));
   }
@@ -221,7 +221,10 @@ final class Translator implements Translation {
     RowFlow rows = undated(branch.rows);
     if (!insert.key().isEmpty()
         && !writer.forgets()
-        && inserts.stream().flatMap(it -> UnseenNeeds.streamsBeneath(it.query())).findAny().isPresent()) {
+        && inserts.stream()
+            .flatMap(it -> UnseenNeeds.streamsBeneath(it.query()))
+            .findAny()
+            .isPresent()) {
       String timely =
           upserts ? rows.variable() : rows + ".filter(r -> !UnseenRows.comesLate(r.weight()))";
       // Nothing merges the INSERTs of a changelog, so one might delete a key that another writes.

@@ -1,13 +1,14 @@
 package dev.reprise.sql.compile;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.IntUnaryOperator;
+
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.InsertPlan;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.steps.Rex;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Keeps a row that moves between the branches of a union from being lost. Its new form may equal
@@ -39,7 +40,11 @@ final class UnitedBranches {
     if (!(calc.input() instanceof PlanStep.Scan own)) {
       return UnseenNeeds.passesOn(step)
           ? new PlanStep.Calc(
-              calc.origin(), widened(calc.input(), scans), calc.condition(), calc.values(), calc.names())
+              calc.origin(),
+              widened(calc.input(), scans),
+              calc.condition(),
+              calc.values(),
+              calc.names())
           : step;
     }
     List<PlanStep.Scan> all = scans.stream().filter(it -> it.table().equals(own.table())).toList();
@@ -63,7 +68,11 @@ final class UnitedBranches {
     List<PlanStep> streams = UnseenNeeds.streamsBeneath(step).toList();
     return neverExpire(step)
         && streams.stream().map(identities::of).distinct().count()
-            > streams.stream().map(Calcs::scanBeneath).map(it -> requireNonNull(it).table()).distinct().count();
+            > streams.stream()
+                .map(Calcs::scanBeneath)
+                .map(it -> requireNonNull(it).table())
+                .distinct()
+                .count();
   }
 
   /** Whether all of a step's rows are kept for good, whatever the lifetime. */

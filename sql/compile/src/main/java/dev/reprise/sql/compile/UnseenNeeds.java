@@ -53,7 +53,8 @@ final class UnseenNeeds {
   /** The columns of its inputs that a step passes on as these. One that it computes is -1. */
   static Set<Integer> beneath(PlanStep step, Set<Integer> columns) {
     return step instanceof PlanStep.Calc it
-        ? new TreeSet<>(columns.stream().map(i -> i < 0 ? i : UniqueKey.source(it.values().get(i))).toList())
+        ? new TreeSet<>(
+            columns.stream().map(i -> i < 0 ? i : UniqueKey.source(it.values().get(i))).toList())
         : columns;
   }
 

@@ -1,8 +1,8 @@
 package dev.reprise.sql.compile;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.reprise.api.Message;
@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * However a script divides a keyed table, each key ends with a row that one of its queries gives,
  * or with none if none does. That holds from the start of a random history, from its middle, and
  * through a move to plan version 3 that needs no option. The script may ask for {@code sink.shared}
- * only if it has missed how some key began. -Dseeds=N tries more histories, and every input with every shape.
+ * only if it has missed how some key began. -Dseeds=N tries more histories, and every input with
+ * every shape.
  */
 class DividedTablesModelTest {
   private static final ObjectMapper JSON = new ObjectMapper();

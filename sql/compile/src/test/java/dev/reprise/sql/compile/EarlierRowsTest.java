@@ -261,7 +261,8 @@ class EarlierRowsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRowLeavesAFilterThatAThirdInsertSharesAfterTheMoveToVersion3(boolean terse) throws IOException {
+  void aRowLeavesAFilterThatAThirdInsertSharesAfterTheMoveToVersion3(boolean terse)
+      throws IOException {
     String text =
         tables(FILES, UPSERTS)
             + "CREATE TABLE p WITH ('topic' = 'p') LIKE o; "

@@ -1,8 +1,8 @@
 package dev.reprise.sql.runtime.operators;
 
-import dev.reprise.api.Emitter;
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
@@ -139,7 +139,8 @@ public final class FolderChanges<C extends Weighted<C>> {
               R old = before == null || before.weight() < 0 ? null : rowOf.apply(before);
               R now = after.weight() < 0 ? null : rowOf.apply(after);
               if (!Objects.equals(old, now)) {
-                Weights.emit(out, old != null && (now == null || !upserts) ? old.withWeight(-1) : null);
+                Weights.emit(
+                    out, old != null && (now == null || !upserts) ? old.withWeight(-1) : null);
                 Weights.emit(out, now);
               } else if (now != null && (earliest || (upserts && earlier != null))) {
                 giveAgain(now, upserts, out);
@@ -161,7 +162,9 @@ public final class FolderChanges<C extends Weighted<C>> {
                 if (last.weight() > 0) {
                   giveAgain(row, upserts, out);
                 }
-                out.emit(row.withWeight(last.weight() > 0 ? Weighted.UNSEEN_REPLACED : Weighted.EARLIER_DELETED));
+                out.emit(
+                    row.withWeight(
+                        last.weight() > 0 ? Weighted.UNSEEN_REPLACED : Weighted.EARLIER_DELETED));
                 return;
               }
               throw new IllegalArgumentException(

@@ -1,8 +1,8 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.function.IntFunction;
 import dev.reprise.api.Emitter;
 import dev.reprise.sql.runtime.Weighted;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,10 @@ public final class UnseenRows {
       @Nullable IntFunction<R> byKey,
       boolean keyDecides) {
     R result;
-    boolean inDoubt = weight == Weighted.UNSEEN_DELETED || weight == Weighted.EARLIER_DELETED || weight == Weighted.IN_DOUBT;
+    boolean inDoubt =
+        weight == Weighted.UNSEEN_DELETED
+            || weight == Weighted.EARLIER_DELETED
+            || weight == Weighted.IN_DOUBT;
     try {
       result = whole.get();
     } catch (RuntimeException _) {
