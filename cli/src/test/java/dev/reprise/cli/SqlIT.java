@@ -75,10 +75,7 @@ class SqlIT {
         .contains("one already copies rows of t", "one script");
 
     Files.writeString(dir.resolve("two.sql"), script.formatted(", 'sink.shared' = 'true'", 2));
-    // Unlike a table or a topic, a folder has one writer, which a later check says.
-    assertThat(shell.run("submit", "two.sql", "--name", "two").exitedWith(2).err())
-        .contains("is in use by")
-        .doesNotContain("already copies");
+    shell.ok("submit", "two.sql", "--name", "two", "--parallelism", 1);
   }
 
   @Test

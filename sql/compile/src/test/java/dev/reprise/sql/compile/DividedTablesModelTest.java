@@ -113,9 +113,10 @@ class DividedTablesModelTest {
                     + " AND g = 2",
                 it -> it.g == 2 ? c.apply(it) : ab.apply(it)));
     List<Arguments> all = new ArrayList<>();
+    int turn = 0;
     for (Input input : Input.values()) {
       for (int i = 0; i < shapes.size(); i++) {
-        if (SEEDS > 1 || (input.ordinal() + i) % 3 == 1) {
+        if (SEEDS > 1 || turn++ % 3 == 1) {
           all.add(Arguments.of(input, shapes.get(i)));
         }
       }
