@@ -74,9 +74,9 @@ record DivisionCheck(
         if (divides(filter, other)) {
           throw new IllegalArgumentException(
               ("%1$s already copies rows of %2$s to the table of %3$s, and a row that an update"
-                   + " takes from one pipeline's filter to the other's could be lost. Write the"
-                   + " INSERTs as one script. If no row ever moves between them, give %3$s the"
-                   + " option 'sink.shared' = 'true', or 'false' if this pipeline replaces %1$s")
+                      + " takes from one pipeline's filter to the other's could be lost. Write the"
+                      + " INSERTs as one script. If no row ever moves between them, give %3$s the"
+                      + " option 'sink.shared' = 'true', or 'false' if this pipeline replaces %1$s")
                   .formatted(other.name(), filter.input(), filter.output()));
         }
       }
