@@ -32,7 +32,8 @@ public final class Pressure implements Callable<Integer> {
     FLAPPING,
     DISK,
     DAMAGED_DISK,
-    FULL_DISK;
+    FULL_DISK,
+    CROWD;
 
     Cluster.Link link() {
       return switch (this) {
@@ -100,8 +101,19 @@ public final class Pressure implements Callable<Integer> {
   private boolean run(Scenario scenario) throws IOException, InterruptedException {
     String name = scenario.name().toLowerCase(Locale.ROOT);
     Path folder = dir.toAbsolutePath().resolve(name);
+    boolean passed =
+        scenario == Scenario.CROWD
+            ? BadServer.check(new Gates(name), folder, seed)
+            : runLedger(scenario, name, folder);
+    if (passed) {
+      Machine.delete(folder.resolve("data"));
+    }
+    return passed;
+  }
+
+  private boolean runLedger(Scenario scenario, String name, Path folder)
+      throws IOException, InterruptedException {
     boolean full = scenario == Scenario.FULL_DIRECTORY || scenario == Scenario.FULL_S3;
-    boolean passed;
     try (var disk = full ? new SmallDisk(folder.resolve("data/shared")) : null;
         var trial = new Trial(this, name, folder, scenario)) {
       switch (scenario) {
@@ -113,12 +125,9 @@ public final class Pressure implements Callable<Integer> {
         case DISK -> LogsOnDisk.sound(trial);
         case DAMAGED_DISK -> LogsOnDisk.damaged(trial);
         case FULL_DISK -> LogsOnDisk.full(trial);
+        case CROWD -> throw new IllegalArgumentException("a crowd has no ledger");
       }
-      passed = trial.passed();
+      return trial.passed();
     }
-    if (passed) {
-      Machine.delete(folder.resolve("data"));
-    }
-    return passed;
   }
 }

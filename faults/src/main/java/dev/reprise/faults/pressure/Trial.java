@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +30,14 @@ final class Trial implements AutoCloseable {
   private final Path folder;
   final Findings findings = new Findings(finding -> say("%s", finding));
   private @Nullable LedgerJob job;
-  private boolean missed;
+  private final Gates gates;
 
   Trial(Pressure options, String name, Path folder, Pressure.Scenario scenario)
       throws IOException, InterruptedException {
     this.options = options;
     this.name = name;
     this.folder = folder;
+    gates = new Gates(name);
     boolean s3 = scenario != Pressure.Scenario.FULL_DIRECTORY;
     var shape = new Cluster.Shape(NODES, null, s3, List.of(), options.nodeOptions(scenario));
     cluster = new Cluster(shape, folder, scenario.link());
@@ -133,17 +133,15 @@ final class Trial implements AutoCloseable {
   }
 
   void expect(boolean met, String figure, Object... values) {
-    missed |= !met;
-    say((met ? "ok: " : "MISSED: ") + figure, values);
+    gates.expect(met, figure, values);
   }
 
-  @SuppressWarnings("AnnotateFormatMethod")
   void say(String text, Object... values) {
-    System.out.println(name + ": " + String.format(Locale.ROOT, text, values));
+    gates.say(text, values);
   }
 
   boolean passed() {
-    return !missed && findings.all().isEmpty();
+    return gates.met() && findings.all().isEmpty();
   }
 
   @Override

@@ -25,7 +25,11 @@ public final class StoreProxy implements AutoCloseable {
   private volatile Interceptor interceptor = StoreRequest::pass;
 
   public StoreProxy(InetAddress listen, InetSocketAddress server) throws IOException {
-    this.listener = new ServerSocket(0, 1024, listen);
+    this(new InetSocketAddress(listen, 0), server);
+  }
+
+  StoreProxy(InetSocketAddress listen, InetSocketAddress server) throws IOException {
+    this.listener = new ServerSocket(listen.getPort(), 1024, listen.getAddress());
     this.server = server;
     Thread.startVirtualThread(this::accept);
   }
