@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -112,7 +113,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
         assignment.tasks().stream()
             .min(Integer::compare)
             .orElse(assignment.plan().tasks().size() + neighbours.seat());
-    this.standstills = new Standstills(assignment.stoppedMillis());
+    this.standstills = new Standstills(assignment.stoppedMillis(), System.nanoTime());
     this.moves = new TaskMoves(this, neighbours);
     long first = assignment.firstEpoch();
     this.shuffles =
@@ -396,15 +397,15 @@ final class RunningTasks implements LocalTasks, Recording.Load {
 
   void checkForStandstills(long now) {
     if (stateExpires && !closed) {
+      boolean any = runners.stream().anyMatch(TaskRunner::isPresent);
+      standstills.lookAtNodes(any ? moves.seatsDependedOn() : Set.of(), now);
       runners.forEach(runner -> runner.lookForStandstill(now));
       tellOfStandstills();
     }
   }
 
   void tellOfStandstills() {
-    if (standstills.takeNews()) {
-      moves.tellStopped(standstills.stoppedMillis());
-    }
+    moves.tellStopped(standstills.stoppedMillis());
   }
 
   String pipeline() {

@@ -1,7 +1,10 @@
 package dev.reprise.runtime;
 
 import dev.reprise.store.manifest.RunningClock;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -11,8 +14,9 @@ import java.util.function.BooleanSupplier;
  * state. The tasks behind it get no input then, and those before it soon get no credit, so the
  * clock stands for them all.
  *
- * <p>Nodes tell each other how far the clock is behind, and keep the most. So standstills that
- * overlap count once, and the nodes' wall clocks need not agree.
+ * <p>At each of the watchdog's looks, nodes tell each other how far the clock is behind, and keep
+ * the most. So standstills that overlap count once, and the nodes' wall clocks need not agree. A
+ * node that is frozen or cut off can't speak, so its silence counts as a block.
  */
 final class Standstills {
   /**
@@ -21,7 +25,7 @@ final class Standstills {
    */
   private static final long LEAST_BLOCK_NANOS = 1_000_000_000;
 
-  /** One task's standstill, or the time since it last moved on. Its own lock guards it. */
+  /** One task's or node's standstill, or the time since it last moved on. Its own lock guards it. */
   final class Watch {
     private long since;
     private long stoppedThen;
@@ -58,10 +62,23 @@ final class Standstills {
   }
 
   private final AtomicLong stoppedMillis;
-  private final AtomicBoolean untold = new AtomicBoolean();
 
-  Standstills(long stoppedMillis) {
+  /** By seat, how often each node has spoken. */
+  private final Map<Integer, Long> heard = new ConcurrentHashMap<>();
+
+  /** By seat. Only the watchdog uses it. */
+  private final Map<Integer, Watch> others = new HashMap<>();
+
+  /** This node's own, which moves on at each of the watchdog's looks. */
+  private final Watch own;
+
+  private volatile long lastLook;
+
+  Standstills(long stoppedMillis, long now) {
     this.stoppedMillis = new AtomicLong(stoppedMillis);
+    own = new Watch(now);
+    lastLook = now;
+    own.present(now, () -> true, now);
   }
 
   Watch watch(long now) {
@@ -73,19 +90,38 @@ final class Standstills {
     return stoppedMillis.get();
   }
 
-  private void raise(long millis) {
-    if (stoppedMillis.getAndAccumulate(millis, Math::max) < millis) {
-      untold.set(true);
+  /** Likewise, for a task that may be the first thread to run after the node was frozen. */
+  long stoppedMillis(long now) {
+    if (now - lastLook >= LEAST_BLOCK_NANOS) {
+      synchronized (own) {
+        own.present(lastLook, () -> true, now);
+      }
+    }
+    return stoppedMillis();
+  }
+
+  /** Counts the time for which this node was frozen, or any in these seats has been silent. */
+  void lookAtNodes(Set<Integer> seats, long now) {
+    synchronized (own) {
+      own.present(lastLook, () -> true, now);
+      lastLook = now;
+      own.present(now, () -> true, now);
+    }
+    others.keySet().retainAll(seats);
+    for (int seat : seats) {
+      others
+          .computeIfAbsent(seat, _ -> new Watch(now))
+          .present(heard.getOrDefault(seat, 0L), () -> true, now);
     }
   }
 
-  /** Takes another node's {@link #stoppedMillis}. */
-  void hear(long millis) {
+  private void raise(long millis) {
     stoppedMillis.accumulateAndGet(millis, Math::max);
   }
 
-  /** Whether this node's tasks have raised it since the last call. */
-  boolean takeNews() {
-    return untold.getAndSet(false);
+  /** Takes the {@link #stoppedMillis} of the node in a seat. */
+  void hear(int seat, long millis) {
+    raise(millis);
+    heard.merge(seat, 1L, Long::sum);
   }
 }

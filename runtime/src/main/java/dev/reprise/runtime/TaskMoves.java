@@ -195,7 +195,19 @@ final class TaskMoves implements Peer {
         seats.addAll(placing.newest().seats);
       }
     }
-    seats.forEach(seat -> in(seat).stopped(millis));
+    seats.forEach(seat -> in(seat).stopped(neighbours.seat(), millis));
+  }
+
+  /** The other nodes that have tasks or are getting some, and those that owe this one a task. */
+  synchronized Set<Integer> seatsDependedOn() {
+    Set<Integer> seats = new HashSet<>(placing.newest().seats);
+    handovers.forEach((task, handover) -> {
+      if (!handover.isDone()) {
+        seats.add(seatOf(task, lastMove));
+      }
+    });
+    seats.remove(neighbours.seat());
+    return seats;
   }
 
   /** Sends a task on its way, once it has closed here. */
@@ -254,7 +266,7 @@ final class TaskMoves implements Peer {
   }
 
   @Override
-  public void stopped(long millis) {
-    owner.standstills.hear(millis);
+  public void stopped(int seat, long millis) {
+    owner.standstills.hear(seat, millis);
   }
 }

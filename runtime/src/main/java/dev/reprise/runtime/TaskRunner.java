@@ -61,6 +61,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -312,10 +313,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       lookForStandstill(System.nanoTime());
       owner.tellOfStandstills();
       Standstills node = owner.standstills;
+      LongSupplier known = () -> node.stoppedMillis(System.nanoTime());
       runningTime =
           moved == null
-              ? new RunningTime(0, node.stoppedMillis(), node::stoppedMillis)
-              : new RunningTime(moved.millis(), moved.stoppedMillis(), node::stoppedMillis);
+              ? new RunningTime(0, node.stoppedMillis(), known)
+              : new RunningTime(moved.millis(), moved.stoppedMillis(), known);
       taskEffects.outside.follow(runningTime);
     }
   }
@@ -386,7 +388,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         meter.begin(TaskMeter.Activity.IDLE, System.nanoTime());
         if (owner.stateExpires) {
           lookForStandstill(System.nanoTime());
-          owner.moves.tellStopped(owner.standstills.stoppedMillis());
+          owner.tellOfStandstills();
         }
         handedOver = true;
         owner.moves.send(self, leaving.handover);

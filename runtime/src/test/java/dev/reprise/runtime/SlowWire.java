@@ -89,8 +89,8 @@ final class SlowWire implements Peer {
   }
 
   @Override
-  public void stopped(long millis) {
-    add(node -> node.stopped(millis));
+  public void stopped(int seat, long millis) {
+    add(node -> node.stopped(seat, millis));
   }
 
   @Override

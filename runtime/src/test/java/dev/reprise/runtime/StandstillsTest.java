@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StandstillsTest {
   private static final long MILLI = 1_000_000;
 
-  private final Standstills node = new Standstills(0);
+  private final Standstills node = new Standstills(0, 0);
 
   /** Looks four times a second, from one time to another. */
   private static void look(Standstills.Watch task, long from, long to, boolean movesOn) {
@@ -40,7 +41,7 @@ class StandstillsTest {
     Standstills.Watch task = node.watch(0);
     look(task, 0, 60_000, true);
     look(task, 60_250, 61_000, false);
-    assertThat(node.takeNews()).isFalse();
+    assertThat(node.stoppedMillis()).isZero();
 
     look(task, 61_250, 75_250, false);
     look(task, 75_500, 90_000, true);
@@ -49,22 +50,69 @@ class StandstillsTest {
 
   @Test
   void standstillsThatOverlapCountOnce() {
-    var other = new Standstills(0);
+    var other = new Standstills(0, 0);
     Standstills.Watch first = node.watch(0);
     Standstills.Watch second = other.watch(0);
     for (long millis = 0; millis <= 20_000; millis += 250) {
       look(first, millis, millis, millis > 10_000);
-      other.hear(node.stoppedMillis());
+      other.hear(0, node.stoppedMillis());
       look(second, millis, millis, millis < 5_000 || millis > 15_000);
-      node.hear(other.stoppedMillis());
+      node.hear(1, other.stoppedMillis());
     }
     assertThat(node.stoppedMillis()).isEqualTo(15_000);
   }
 
   @Test
+  void aSilentNodeStopsTheClockUntilItSpeaksOrHasNoTasks() {
+    for (long millis = 0; millis <= 30_000; millis += 250) {
+      if (millis <= 5_000 || (millis > 9_000 && millis <= 15_000)) {
+        node.hear(1, 0);
+      }
+      node.lookAtNodes(millis <= 17_000 ? Set.of(1) : Set.of(), millis * MILLI);
+    }
+    assertThat(node.stoppedMillis()).isEqualTo(4_000 + 2_000);
+  }
+
+  @Test
+  void aFreezeCountsOnceWhicheverThreadWakesFirst() {
+    node.lookAtNodes(Set.of(1), 250 * MILLI);
+    assertThat(node.stoppedMillis(1_000 * MILLI)).isZero();
+    assertThat(node.stoppedMillis(4_250 * MILLI)).isEqualTo(4_000);
+    node.lookAtNodes(Set.of(1), 4_250 * MILLI);
+    assertThat(node.stoppedMillis()).isEqualTo(4_000);
+
+    node.hear(1, 4_000);
+    node.lookAtNodes(Set.of(1), 7_250 * MILLI);
+    assertThat(node.stoppedMillis(7_500 * MILLI)).isEqualTo(7_000);
+  }
+
+  @Test
+  void theClockStandsWhileTheNodeOfTheSourceCannotBeHeard(@TempDir Path in) throws Exception {
+    Files.write(in.resolve("a"), List.of("1"));
+    try (var run = new LocalPipeline(new Script(), in + "?follow=true").moving(1).start(1)) {
+      run.moves().choice = _ -> List.of(0, 1);
+      run.until("the first", () -> run.gauges().getLast().events() == 1);
+      Standstills keyed = run.moves().node(1).standstills;
+      var cut = new CompletableFuture<>();
+      run.moves().wire(0, 1).stall = cut;
+      long before = keyed.stoppedMillis();
+      try {
+        Files.write(in.resolve("b"), List.of("2"));
+        run.until("a standstill", () -> keyed.stoppedMillis() >= before + 2_000);
+      } finally {
+        cut.complete(null);
+      }
+      run.until("the second", () -> run.gauges().getLast().events() == 2);
+      run.commit();
+
+      assertThat(Long.parseLong(run.committed.get("out").getLast())).isGreaterThan(before + 1_000);
+    }
+  }
+
+  @Test
   void aTaskThatHearsLateOfOneMakesUpForItWithoutTurningBack() {
     var time = new RunningTime(1_000, 0, node::stoppedMillis);
-    node.hear(500);
+    node.hear(1, 500);
     assertThat(time.stoppedAt(1_100)).isEqualTo(100);
     assertThat(time.stoppedAt(900)).isEqualTo(100);
     assertThat(time.stoppedAt(2_000)).isEqualTo(500);

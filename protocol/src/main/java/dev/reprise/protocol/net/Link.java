@@ -406,8 +406,8 @@ final class Link {
     }
 
     @Override
-    public void stopped(long millis) {
-      add(new Word(packet -> packet.stopped(millis)));
+    public void stopped(int seat, long millis) {
+      add(new Word(packet -> packet.stopped(seat, millis)));
     }
 
     private void add(Frame frame) {

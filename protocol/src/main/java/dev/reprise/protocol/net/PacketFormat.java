@@ -20,7 +20,7 @@ package dev.reprise.protocol.net;
  * PLACES   | 11 | count | that many seats |              of the next barrier; from feature level 7
  * HANDOVER | 12 | task | payload length |                in JSON; from feature level 7
  * SOURCE   | 13 | payload length |                       a note in JSON; from feature level 8
- * STOPPED  | 14 | milliseconds: zigzag |                 from feature level 8
+ * STOPPED  | 14 | seat, milliseconds: zigzag |           from feature level 8
  * PROOF    | 64 | payload length |                       of the cluster's secret, once that has changed
  * HURRY    | 65 |                                        answer without delay; from feature level 8
  * </pre>

@@ -136,8 +136,9 @@ final class PacketWriter implements Peer {
   }
 
   @Override
-  public void stopped(long millis) {
+  public void stopped(int seat, long millis) {
     headers.writeByte(PacketFormat.STOPPED);
+    headers.writeZigzag(seat);
     headers.writeZigzag(millis);
   }
 

@@ -281,8 +281,8 @@ class PacketTest {
     }
 
     @Override
-    public void stopped(long millis) {
-      frames.add("stopped " + millis);
+    public void stopped(int seat, long millis) {
+      frames.add("stopped " + seat + " " + millis);
     }
   }
 }

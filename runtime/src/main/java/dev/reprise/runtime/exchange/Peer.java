@@ -43,7 +43,7 @@ public interface Peer {
         public void note(SourceNote note) {}
 
         @Override
-        public void stopped(long millis) {}
+        public void stopped(int seat, long millis) {}
       };
 
   /** Queues a batch for a channel of a task. Credit bounds what is queued. */
@@ -70,8 +70,11 @@ public interface Peer {
     throw new UnsupportedOperationException("no task can move here");
   }
 
-  /** Says that the clock which leaves out stops is at least so far behind the wall clock. */
-  default void stopped(long millis) {
+  /**
+   * Says that the node in a seat is running, and that the clock which leaves out stops is at least
+   * so far behind the wall clock.
+   */
+  default void stopped(int seat, long millis) {
     throw new UnsupportedOperationException("no state expires here");
   }
 
