@@ -76,10 +76,23 @@ public final class ClusterClient implements AutoCloseable {
 
   /** The store stays the caller's to close. */
   public static ClusterClient connect(Store store) throws IOException {
+    return connect(store, Keyring::new);
+  }
+
+  /** For requests that change nothing. It needs as few of the store's servers as it can. */
+  public static ClusterClient connectToLook(Store store) throws IOException {
+    return connect(store, Keyring::impatient);
+  }
+
+  private interface Keys {
+    Credentials of(Store store) throws IOException;
+  }
+
+  private static ClusterClient connect(Store store, Keys keys) throws IOException {
     try {
       Store tied = Anchors.tieIfUsed(store);
       return new ClusterClient(
-          tied, store instanceof ClusterStore remote ? remote.token() : new Keyring(tied));
+          tied, store instanceof ClusterStore remote ? remote.token() : keys.of(tied));
     } catch (NoSuchFileException e) {
       throw NoCluster.neverStarted(store);
     } catch (AccessDeniedException e) {

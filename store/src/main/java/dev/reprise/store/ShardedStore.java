@@ -149,13 +149,17 @@ public final class ShardedStore implements Deferring {
   @Override
   public void ping(String name) throws IOException {
     int place = pinged.getAndUpdate(last -> (last + 1) % count);
-    ping(place);
+    pingServer(shard(place));
     pinged.set(place);
   }
 
-  private void ping(int place) throws IOException {
+  List<Store> servers() {
+    return holders("").stream().map(this::shard).toList();
+  }
+
+  static void pingServer(Store server) throws IOException {
     try {
-      shard(place).read(LABEL);
+      server.read(LABEL);
     } catch (NoSuchFileException _) {
       // Nothing has been written there yet, which is an answer too.
     }
@@ -163,7 +167,7 @@ public final class ShardedStore implements Deferring {
 
   /** Returns once every server has answered. */
   public void pingAll() throws IOException {
-    Parallel.forEach(Thread::startVirtualThread, holders(""), this::ping);
+    Parallel.forEach(Thread::startVirtualThread, servers(), ShardedStore::pingServer);
   }
 
   @Override

@@ -48,7 +48,7 @@ public final class NodesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Store store = storeOption.open();
-        var client = ClusterClient.connect(store)) {
+        var client = ClusterClient.connectToLook(store)) {
       Reply.Cluster cluster = client.overview();
       for (Member node : cluster.nodes()) {
         List<String> leads =

@@ -7,8 +7,10 @@ import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.ClusterStore;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.store.ServerCheck;
 import dev.reprise.store.Store;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Parameters;
     name = "status",
     description = "Show one pipeline, or all of them with those in trouble first.")
 public final class StatusCommand implements Callable<Integer> {
+  private static final Duration SERVER_PATIENCE = Duration.ofSeconds(2);
+
   @Parameters(arity = "0..1", paramLabel = "NAME", description = "The pipeline.")
   @Nullable String name;
 
@@ -30,7 +34,8 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Store store = storeOption.open();
-        var client = ClusterClient.connect(store)) {
+        var _ = new ServerCheck(store, SERVER_PATIENCE, Terminal::note);
+        var client = ClusterClient.connectToLook(store)) {
       List<PipelineStatus> all = name == null ? client.status() : List.of(client.status(name));
       all.stream()
           .sorted(Comparator.comparing(it -> it.problem() == null && it.behind() == null))

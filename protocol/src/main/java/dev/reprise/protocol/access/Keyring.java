@@ -126,9 +126,26 @@ public final class Keyring implements Credentials {
 
   /** Throws {@link NoSuchFileException} if no node has ever used the store. */
   public Keyring(Store store) throws IOException {
+    this(store, Secret.read(store), read(store));
+  }
+
+  private Keyring(Store store, Secret first, Reading last) {
     this.store = store;
-    first = Secret.read(store);
-    last = read(store);
+    this.first = first;
+    this.last = last;
+  }
+
+  /**
+   * For a command that only looks, which is needed most when one of the store's servers is away.
+   * Listing the keys takes them all, so if that fails or lags it tries the first secret.
+   */
+  public static Credentials impatient(Store store) throws IOException {
+    var keys = new Keyring(store, Secret.read(store), new Reading(Stored.FIRST, System.nanoTime()));
+    keys.readWithin(Duration.ZERO)
+        .orTimeout(1, TimeUnit.SECONDS)
+        .exceptionally(_ -> Stored.FIRST)
+        .join();
+    return keys;
   }
 
   @Override

@@ -8,6 +8,10 @@ import dev.reprise.protocol.access.Keyring;
 import dev.reprise.protocol.access.RoleGrant;
 import dev.reprise.store.MemoryStore;
 import java.io.IOException;
+import dev.reprise.store.Store;
+import dev.reprise.store.Unavailable;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +49,27 @@ class SecretRenewalTest {
         assertThat(next(second.received)).isEqualTo("after");
         assertThat(second.disconnections).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void aCommandThatCannotListTheKeysGetsInWithTheFirstSecret() throws Exception {
+    Secret.readOrCreate(store);
+    InvocationHandler unlisted =
+        (_, method, arguments) -> {
+          if (method.getName().equals("list")) {
+            throw new Unavailable("one server is away", new IllegalStateException());
+          }
+          return method.invoke(store, arguments);
+        };
+    var lame =
+        (Store)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Store.class}, unlisted);
+    try (Party node = node(new Keyring(store), Duration.ofMinutes(5));
+        Party command = node(Keyring.impatient(lame), Duration.ofMinutes(5))) {
+      command.say(node.member, "status");
+      assertThat(next(node.received)).isEqualTo("status");
     }
   }
 
