@@ -7,4 +7,4 @@
 - **Test.** `TableWaitTest.recordsFindWhatAFollowedTableHadAtTheStart`, with restarts and rescales. Its older test of random wirings shows that none waits for ever.
 - **Options.** The ends at the submission can't be stored without a new method for every connector. The snapshot says "loading" and not "loaded", so that a pipeline from 0.7.0 does not pause when the level is raised.
 - **Cost.** The first records come two short epochs after the table is loaded, and not at all while its input can't be read. A table that `rate=` keeps from ever catching up needs `awaited=false`.
-- **What remains.** Rows that an operator between the input and the table holds for a timer are not awaited, since a followed input may never fire it. Nor are a topic's records behind a transaction that is open at the start.
+- **What remained** was [mended later](table-readers-miss-due-timers-and-open-transactions.md).

@@ -109,6 +109,10 @@ final class PartitionReader implements Source.Reader {
   private long readable = Long.MAX_VALUE;
 
   private long highWatermark = Long.MAX_VALUE;
+
+  /** Where it ended when the broker first said, or has since been cut to. */
+  private long firstEnd = Long.MAX_VALUE;
+
   private long saidAt;
   private boolean saidConfirmed;
 
@@ -139,12 +143,15 @@ final class PartitionReader implements Source.Reader {
     return log.at(offset);
   }
 
-  /** It counts offsets, some of which may be of markers or of records that were compacted away. */
+  /**
+   * It counts offsets, some of which may be of markers or of records that were compacted away.
+   * Those behind an open transaction count if they were there at the start, as a table awaits them.
+   */
   @Override
   public OptionalLong backlog() {
     return readable == Long.MAX_VALUE
         ? OptionalLong.empty()
-        : OptionalLong.of(Math.max(0, Math.min(readable, stop) - offset));
+        : OptionalLong.of(Math.max(0, Math.min(Math.max(readable, firstEnd), stop) - offset));
   }
 
   void close() {
@@ -225,6 +232,7 @@ final class PartitionReader implements Source.Reader {
     saidAt = askedAt;
     saidConfirmed = askedConfirmed;
     highWatermark = answer.highWatermark();
+    firstEnd = Math.min(firstEnd, highWatermark);
     readable =
         isolation == IsolationLevel.READ_COMMITTED ? answer.lastStableOffset() : highWatermark;
     ByteBuffer bytes = ((MemoryRecords) FetchResponse.recordsOrFail(answer)).buffer();

@@ -82,6 +82,17 @@ class PartitionReaderTest {
   }
 
   @Test
+  void whatLayBehindAnOpenTransactionAtTheStartIsStillToBeRead() throws IOException {
+    var reading = new Reading(TOPIC, Cursor.START);
+    reading.ask(true);
+    reading.answer(endingAt(0, 5), 0);
+    assertThat(reading.reader.backlog()).hasValue(5);
+    reading.ask(true);
+    reading.answer(endingAt(0, 9), 0);
+    assertThat(reading.reader.backlog()).hasValue(5);
+  }
+
+  @Test
   void aPartitionThatHasWaitedLongSaysWhy() throws IOException {
     var reading = new Reading(TOPIC, Cursor.START);
     long now = System.nanoTime() + 2_000_000_000L;

@@ -6,6 +6,7 @@ import dev.reprise.data.batch.Rows;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.task.TableWaits;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.HeldRecord;
 import dev.reprise.engine.task.KeySampler;
@@ -75,6 +76,7 @@ final class KeyedRunner extends TaskRunner {
   private long movedAt = System.nanoTime();
 
   private boolean mayHold;
+  private boolean leadsToTable;
   private boolean visitStopped;
   private Holding holding = Holding.NONE;
   private @Nullable HeldSnapshots heldSnapshots;
@@ -163,6 +165,7 @@ final class KeyedRunner extends TaskRunner {
         driver.canHold()
             && Rule.HELD_RECORDS.isIn(owner.assignment.level())
             && Holding.suits(plan, owner.assignment.submission().inputs());
+    leadsToTable = TableWaits.loaders(plan).contains(self.operator().name());
     movedAt = System.nanoTime();
     return task;
   }
@@ -314,6 +317,11 @@ final class KeyedRunner extends TaskRunner {
     Barrier barrier = arrival.batch().barrier();
     if (barrier == null) {
       return false;
+    }
+    // The table's readers may start at this commit, and must find the rows of timers that are due.
+    while (!owner.tablesLoaded && leadsToTable && driver.mustFire()) {
+      stopIfClosed();
+      fireTimers(this::fireSlice);
     }
     record(new LogEntry.Aligned(arrival.channel()));
     if (!inbox.allAligned()) {

@@ -14,6 +14,7 @@ import dev.reprise.connect.source.SharedListing;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.TableWaits;
+import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.NodeShuffles;
 import dev.reprise.runtime.exchange.Peer;
@@ -61,6 +62,9 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   final NodeShuffles shuffles;
   final TaskMoves moves;
   final Standstills standstills;
+
+  /** Whether a commit is known to have what the tables' inputs had at the start. */
+  volatile boolean tablesLoaded;
 
   /** Stands for this node in the attempt: its lowest task id, or more if it joined with none. */
   final int token;
@@ -113,6 +117,11 @@ final class RunningTasks implements LocalTasks, Recording.Load {
         assignment.tasks().stream()
             .min(Integer::compare)
             .orElse(assignment.plan().tasks().size() + neighbours.seat());
+    this.tablesLoaded =
+        InputProgress.tablesAreLoaded(
+            assignment.plan(),
+            InputProgress.of(
+                assignment.plan(), assignment.submission().inputs(), assignment.restore()));
     this.standstills = new Standstills(assignment.stoppedMillis(), System.nanoTime());
     this.moves = new TaskMoves(this, neighbours);
     long first = assignment.firstEpoch();
@@ -229,6 +238,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     forgetMovesBefore(barrier.epoch());
     moves.learn(barrier);
     injected = barrier.epoch();
+    tablesLoaded = tablesLoaded || InputProgress.tablesAreLoaded(assignment.plan(), barrier.inputs());
     uploads.barrier();
     sources.forEach(source -> source.inject(barrier));
     epochs.injected(barrier.epoch());

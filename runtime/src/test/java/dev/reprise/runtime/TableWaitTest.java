@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +180,55 @@ class TableWaitTest {
           });
 
       assertThat(run.committed.get("seen0")).containsOnly("\"0 saw [1, 2]\"");
+    }
+  }
+
+  @Test
+  void recordsFindTheRowsOfTimersThatWereDueAtTheStart() throws Exception {
+    int keys = 2_000;
+    PipelineDefinition code =
+        pipeline -> {
+          var table =
+              pipeline
+                  .read("rows", Long.class)
+                  .eventTime(it -> it < keys ? 1 : it, Duration.ZERO)
+                  .keyBy(Long.class, it -> it)
+                  .process(
+                      "slow",
+                      Long.class,
+                      Long.class,
+                      (_, state, _) -> state.wakeAt(keys),
+                      (key, _, out) -> {
+                        LockSupport.parkNanos(1_000_000);
+                        out.emit(key);
+                      })
+                  .filter(it -> it < keys)
+                  .keyBy(Long.class, it -> it)
+                  .broadcast("table");
+          pipeline
+              .read("in", Long.class)
+              .untimed()
+              .keyBy(Long.class, it -> it)
+              .reading(table)
+              .process(
+                  "reader", Long.class, Integer.class, (_, _, out) -> out.emit(table.values().size()))
+              .writeTo("out");
+        };
+    Path rows = Files.createDirectory(dir.resolve("rows"));
+    Files.write(
+        rows.resolve("a.jsonl"),
+        LongStream.concat(LongStream.range(0, keys), LongStream.of(2 * keys))
+            .mapToObj(Long::toString)
+            .toList());
+    Files.write(rows.resolve("b.jsonl"), List.of("" + 3 * keys));
+    try (var run = new LocalPipeline(code, write(0) + "?follow=true")) {
+      run.otherInputs.put("rows", rows + "?follow=true");
+      run.start(2)
+          .until(
+              "every result",
+              () -> !run.commit() && run.committed.getOrDefault("out", List.of()).size() == ROWS);
+
+      assertThat(run.committed.get("out")).containsOnly("" + keys);
     }
   }
 

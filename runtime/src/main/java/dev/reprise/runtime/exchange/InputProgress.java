@@ -68,6 +68,13 @@ public record InputProgress(
     return all;
   }
 
+  /** Whether, by a commit, every input on the way to a table has given what it had at the start. */
+  public static boolean tablesAreLoaded(Plan plan, Map<String, InputProgress> commit) {
+    return TableWaits.loaders(plan).stream()
+        .filter(plan::isSource)
+        .allMatch(it -> commit.containsKey(it) && commit.get(it).loaded());
+  }
+
   /** Whether the inputs that wait for it may start. */
   public boolean mayBeFollowed() {
     return ended || (coordinator != null && coordinator.loaded());
