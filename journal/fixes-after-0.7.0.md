@@ -161,7 +161,15 @@ Nobody checked the changes to `RunningClockTest`, `ForeignFilesTest`, and the sl
 - `faults/run` was not run whole. Its rounds 1 to 4 held every promise at 070a193b7, with 88 faults and 784 moves.
 - In round 5, at f647076cf, a paused node ended by itself. The shell that had started the campaign in the background ended in that second, and the kernel then sends a stopped process `SIGHUP` and `SIGCONT`. We showed that with two small programs. It may explain earlier signals that nobody owned, too. **Start a campaign with `setsid`.**
 - Of the 85 scripts that are starred or are about limits and moves, 83 are right at f647076cf. The others are known issues: a command that gives up on a living cluster, and the threads of moved tasks. We did not run their controls.
-- `faults/run pressure`, `faults/promises` and the guards were not run.
+- `faults/run pressure` and `faults/promises` were not run.
+
+These came after the landing's last commit, 62d17bc3f:
+
+- Rounds 5, 9, 10 and 11 of `faults/run` held, and all 100 guards passed.
+- `bench/slow.py` on 24 nodes kept 89 and 67% of its speed, and a third run reached our time limit. Release 0.7.0 kept 32, 26 and 48%. The node was left only after 16 to 18 s, so the gate of 85% is missed.
+- With a kill and slow spells, p99 was 9.1, 4.9 and 9.3 s on three records, in one run of 80 s each.
+- Nine of the suite's eleven pipelines took 0.6% more CPU together, and visits took 5.9% more. On an overloaded machine the join failed on both commits and topn once on ours, which is not explained.
+- In `bench/disturb.py`, output was fresh 21.3 and 5.6 s after a kill, against 6.6 s in one run of 0.7.0.
 
 ### What went wrong in the work
 
