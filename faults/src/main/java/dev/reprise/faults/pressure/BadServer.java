@@ -33,7 +33,6 @@ final class BadServer {
   private static final int NODES = 12;
   private static final int PIPELINES = 100;
   private static final int SERVERS = 4;
-  private static final int BAD = 3;
 
   /** Requests are counted in spans of this length, and each phase lasts a number of them. */
   private static final Duration SPAN = Duration.ofSeconds(30);
@@ -47,11 +46,16 @@ final class BadServer {
   private final ShardedCluster cluster;
   private final Crowd crowd;
   private final Path folder;
+
+  /** The bad server, from 1. */
+  private final int bad;
+
   private final AtomicLong requests = new AtomicLong();
   private final Queue<Status> statuses = new ConcurrentLinkedQueue<>();
   private volatile boolean ending;
 
-  private BadServer(Gates gates, ShardedCluster cluster, Crowd crowd, Path folder) {
+  private BadServer(Gates gates, ShardedCluster cluster, Crowd crowd, Path folder, int bad) {
+    this.bad = bad;
     this.gates = gates;
     this.cluster = cluster;
     this.crowd = crowd;
@@ -65,7 +69,7 @@ final class BadServer {
           Duration.ofMinutes(3),
           () -> cluster.cli().run("nodes", "--json").objects().size() == NODES);
       try (var crowd = new Crowd(cluster, PIPELINES, seed)) {
-        new BadServer(gates, cluster, crowd, folder).run(new Random(seed));
+        new BadServer(gates, cluster, crowd, folder, Math.floorMod(seed + 1, SERVERS) + 1).run(new Random(seed));
       } catch (ExecutionException e) {
         throw new IOException(e.getCause());
       }
@@ -125,7 +129,7 @@ final class BadServer {
   private long phase(int spans, StoreProxy.Interceptor behaviour) throws InterruptedException {
     cluster
         .fronts()
-        .get(BAD - 1)
+        .get(bad - 1)
         .intercept(request -> {
           requests.incrementAndGet();
           behaviour.handle(request);
@@ -174,7 +178,7 @@ final class BadServer {
             .toList();
     long naming =
         troubled.stream()
-            .filter(it -> (it.result.out() + it.result.err()).contains("127.0.0." + BAD))
+            .filter(it -> (it.result.out() + it.result.err()).contains("127.0.0." + bad))
             .count();
     gates.expect(
         naming > 0 && naming == troubled.size(),

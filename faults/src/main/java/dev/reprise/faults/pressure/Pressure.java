@@ -50,7 +50,7 @@ public final class Pressure implements Callable<Integer> {
   @Option(names = "--dir", description = "An empty folder for data and logs.")
   Path dir = Cli.HOME.resolve("faults/target/pressure-" + Instant.now().getEpochSecond());
 
-  @Option(names = "--seed", description = "Decides the traffic.")
+  @Option(names = "--seed", description = "Decides the traffic, and which server is bad.")
   long seed = 1;
 
   @Option(names = "--rate", description = "Records a second.")
