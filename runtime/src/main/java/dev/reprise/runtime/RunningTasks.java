@@ -14,8 +14,8 @@ import dev.reprise.connect.source.SharedListing;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.TableWaits;
-import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.InputProgress;
 import dev.reprise.runtime.exchange.NodeShuffles;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.store.manifest.Encoding;
@@ -238,7 +238,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     forgetMovesBefore(barrier.epoch());
     moves.learn(barrier);
     injected = barrier.epoch();
-    tablesLoaded = tablesLoaded || InputProgress.tablesAreLoaded(assignment.plan(), barrier.inputs());
+    tablesLoaded =
+        tablesLoaded || InputProgress.tablesAreLoaded(assignment.plan(), barrier.inputs());
     uploads.barrier();
     sources.forEach(source -> source.inject(barrier));
     epochs.injected(barrier.epoch());

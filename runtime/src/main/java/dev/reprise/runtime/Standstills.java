@@ -25,7 +25,9 @@ final class Standstills {
    */
   private static final long LEAST_BLOCK_NANOS = 1_000_000_000;
 
-  /** One task's or node's standstill, or the time since it last moved on. Its own lock guards it. */
+  /**
+   * One task's or node's standstill, or the time since it last moved on. Its own lock guards it.
+   */
   final class Watch {
     private long since;
     private long stoppedThen;

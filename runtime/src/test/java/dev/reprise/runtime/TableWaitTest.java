@@ -10,6 +10,7 @@ import dev.reprise.api.PipelineDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -17,7 +18,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -211,7 +211,10 @@ class TableWaitTest {
               .keyBy(Long.class, it -> it)
               .reading(table)
               .process(
-                  "reader", Long.class, Integer.class, (_, _, out) -> out.emit(table.values().size()))
+                  "reader",
+                  Long.class,
+                  Integer.class,
+                  (_, _, out) -> out.emit(table.values().size()))
               .writeTo("out");
         };
     Path rows = Files.createDirectory(dir.resolve("rows"));

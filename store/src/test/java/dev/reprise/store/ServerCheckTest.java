@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class ServerCheckTest {
   private static Store server(String url, Callable<byte[]> read) {
-    InvocationHandler handler = (_, method, _) -> method.getName().equals("url") ? url : read.call();
+    InvocationHandler handler =
+        (_, method, _) -> method.getName().equals("url") ? url : read.call();
     return (Store)
         Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
   }

@@ -69,7 +69,8 @@ final class BadServer {
           Duration.ofMinutes(3),
           () -> cluster.cli().run("nodes", "--json").objects().size() == NODES);
       try (var crowd = new Crowd(cluster, PIPELINES, seed)) {
-        new BadServer(gates, cluster, crowd, folder, Math.floorMod(seed + 1, SERVERS) + 1).run(new Random(seed));
+        new BadServer(gates, cluster, crowd, folder, Math.floorMod(seed + 1, SERVERS) + 1)
+            .run(new Random(seed));
       } catch (ExecutionException e) {
         throw new IOException(e.getCause());
       }
@@ -165,7 +166,8 @@ final class BadServer {
     Files.write(
         folder.resolve("logs/status"),
         statuses.stream()
-            .map(it -> "%s took %s\n%s%s".formatted(it.asked, it.took, it.result.err(), it.result.out()))
+            .map(it ->
+                "%s took %s\n%s%s".formatted(it.asked, it.took, it.result.err(), it.result.out()))
             .toList());
     long longest = statuses.stream().mapToLong(it -> it.took.toMillis()).max().orElseThrow();
     gates.expect(longest <= STATUS_LIMIT.toMillis(), "status took at most %d ms", longest);
@@ -174,7 +176,8 @@ final class BadServer {
     gates.expect(mute == 0, "status listed no pipelines %d times of %d", mute, statuses.size());
     List<Status> troubled =
         statuses.stream()
-            .filter(it -> it.asked.isAfter(began.plus(SPAN)) && it.asked.plus(it.took).isBefore(ended))
+            .filter(
+                it -> it.asked.isAfter(began.plus(SPAN)) && it.asked.plus(it.took).isBefore(ended))
             .toList();
     long naming =
         troubled.stream()

@@ -164,7 +164,8 @@ final class PacketReader extends ByteToMessageDecoder {
             new Unfinished(
                 readPayloadLength(), it -> tasks.handOver(task, parse(it, Handover.class)));
       }
-      case PacketFormat.STOPPED -> attempt().stopped((int) headers.readZigzag(), headers.readZigzag());
+      case PacketFormat.STOPPED ->
+          attempt().stopped((int) headers.readZigzag(), headers.readZigzag());
       case PacketFormat.SOURCE -> {
         Peer tasks = attempt();
         unfinished =
