@@ -220,7 +220,7 @@ class TableWaitTest {
     Path rows = Files.createDirectory(dir.resolve("rows"));
     Files.write(
         rows.resolve("a.jsonl"),
-        LongStream.concat(LongStream.range(0, keys), LongStream.of(2 * keys))
+        LongStream.concat(LongStream.range(0, keys), LongStream.of(2L * keys))
             .mapToObj(Long::toString)
             .toList());
     Files.write(rows.resolve("b.jsonl"), List.of("" + 3 * keys));
