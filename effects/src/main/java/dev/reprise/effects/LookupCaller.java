@@ -293,7 +293,7 @@ final class LookupCaller<Q, A> {
           client.close();
         }
       } catch (Throwable e) {
-        LOG.warn("{} did not close: {}", settings.name(), Secrets.redact(Thrown.describe(e)));
+        LOG.warn("{} did not close", settings.name(), Thrown.withoutRecords(e));
       } finally {
         opening.unlock();
       }

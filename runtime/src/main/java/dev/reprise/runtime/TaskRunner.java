@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.connect.sink.SinkFailed;
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
@@ -937,7 +938,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private static Throwable forLog(Throwable thrown, boolean onEvent) {
     boolean ofSurroundings =
         thrown instanceof IOException
-            || thrown instanceof UncheckedIOException
+            || (thrown instanceof UncheckedIOException && !(thrown instanceof SinkFailed))
             || thrown instanceof VirtualMachineError
             || thrown instanceof LinkageError;
     return ofSurroundings && !onEvent ? Thrown.printable(thrown) : Thrown.withoutRecords(thrown);

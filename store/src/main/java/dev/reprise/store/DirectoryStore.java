@@ -1,5 +1,7 @@
 package dev.reprise.store;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
@@ -45,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryStore implements RenamingStore {
   private static final String DRAFT = ".reprise-draft-";
+  private static final Pattern DATA = Pattern.compile("pipelines/([^/]+)/data/");
 
   /**
    * A live writer that loses its draft only fails, and by now the kernel has done its step 3, even
@@ -119,7 +122,7 @@ public final class DirectoryStore implements RenamingStore {
     Path file = path(name);
     Path draft = draft(name, content);
     // Only a rename replaces a file, and renaming the draft itself would give up the second link.
-    Path twin = newDraftName();
+    Path twin = newDraftName(name);
     try {
       inFolderOf(twin, () -> Files.createLink(twin, draft));
       inFolderOf(file, () -> Files.move(twin, file, ATOMIC_MOVE));
@@ -348,8 +351,15 @@ public final class DirectoryStore implements RenamingStore {
     return requireNonNull(file.getParent());
   }
 
-  private Path newDraftName() throws IOException {
-    return bounds.drafts().resolve(DRAFT + UUID.randomUUID());
+  private Path newDraftName(String name) throws IOException {
+    Matcher data = DATA.matcher(name);
+    return bounds
+        .drafts()
+        .resolve((data.lookingAt() ? draftsOf(data.group(1)) : DRAFT) + UUID.randomUUID());
+  }
+
+  private static String draftsOf(String pipeline) {
+    return DRAFT + pipeline + "~";
   }
 
   private Path draft(String name, ByteBuffer... content) throws IOException {
@@ -358,7 +368,7 @@ public final class DirectoryStore implements RenamingStore {
     if (!pipelinesAreClosed && name.startsWith(PIPELINES)) {
       closePipelines();
     }
-    Path draft = newDraftName();
+    Path draft = newDraftName(name);
     try {
       inFolderOf(draft, () -> FileContent.write(draft, permissionsOf(name), content));
     } catch (IOException | RuntimeException e) {
@@ -396,13 +406,39 @@ public final class DirectoryStore implements RenamingStore {
     }
     nextSweep = now.plus(SWEEP_PERIOD);
     long oldest = now.minus(DRAFT_LIFE).toEpochMilli();
+    for (Path draft : drafts(DRAFT)) {
+      if (draft.toFile().lastModified() < oldest) {
+        Files.deleteIfExists(draft);
+      }
+    }
+  }
+
+  /** A draft that has a second link stays, as the sign that its object's name may not be durable. */
+  @Override
+  public void dropDrafts(String pipeline) throws IOException {
+    for (Path draft : drafts(draftsOf(pipeline))) {
+      Path taken = draft.resolveSibling(draftsOf(pipeline) + UUID.randomUUID());
+      try {
+        // Once it has another name, its writer can no longer link it.
+        if (Stat.of(draft).settled() && Stat.of(Files.move(draft, taken, ATOMIC_MOVE)).settled()) {
+          Files.delete(taken);
+        }
+      } catch (NoSuchFileException _) {
+        // Its writer has finished.
+      }
+    }
+  }
+
+  private List<Path> drafts(String prefix) throws IOException {
+    List<Path> found = new ArrayList<>();
     for (Path folder : Set.copyOf(List.of(root, bounds.drafts()))) {
       for (Path child : children(folder)) {
-        if (isADraft(child) && child.toFile().lastModified() < oldest) {
-          Files.deleteIfExists(child);
+        if (child.getFileName().toString().startsWith(prefix)) {
+          found.add(child);
         }
       }
     }
+    return found;
   }
 
   private static boolean isADraft(Path file) {

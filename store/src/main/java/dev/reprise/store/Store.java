@@ -102,6 +102,12 @@ public interface Store extends AutoCloseable {
   }
 
   /**
+   * Deletes what writers of a pipeline's data have begun, where no listing shows it. One that still
+   * lives fails, and must try again.
+   */
+  default void dropDrafts(String pipeline) throws IOException {}
+
+  /**
    * Throws unless the store answers. It may read {@code name}, but a store on several servers may
    * ask any of them, so that callers don't all wait on one.
    */

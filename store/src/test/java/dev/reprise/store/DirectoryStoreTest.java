@@ -105,6 +105,26 @@ class DirectoryStoreTest {
   }
 
   @Test
+  void aPipelinesDraftIsDroppedOnceItIsNoObjectsSecondLink() throws IOException {
+    var dying =
+        new DirectoryStore(
+            root,
+            _ -> {
+              throw new IllegalStateException("killed");
+            });
+    String name = "pipelines/p/data/1";
+    assertThatThrownBy(() -> dying.put(name, ByteBuffer.wrap(TEXT))).hasMessage("killed");
+    store.dropDrafts("p");
+    assertThat(Files.getAttribute(root.resolve(name), "unix:nlink")).isEqualTo(2);
+
+    store.delete(name);
+    store.dropDrafts("pp");
+    assertThat(root).isDirectoryContaining("glob:**/.reprise-draft-*");
+    store.dropDrafts("p");
+    assertThat(root).isDirectoryNotContaining("glob:**/.reprise-draft-*");
+  }
+
+  @Test
   void failedWritesAndDeletesLeaveNothing() throws IOException {
     store.put("a/b/file", ByteBuffer.wrap(TEXT));
     assertThatThrownBy(() -> store.put("a/b/file/under", ByteBuffer.wrap(TEXT)))

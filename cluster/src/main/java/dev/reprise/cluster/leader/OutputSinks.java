@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.host.Thrown;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.Connectors;
@@ -143,7 +144,7 @@ final class OutputSinks {
       CompletableFuture.allOf(closing.toArray(CompletableFuture<?>[]::new))
           .get(CLOSING_SECONDS, TimeUnit.SECONDS);
     } catch (TimeoutException | ExecutionException e) {
-      LOG.warn("Going on, though a sink has not closed: {}", e.toString());
+      LOG.warn("Going on, though a sink has not closed", Thrown.withoutRecords(e));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
@@ -154,7 +155,7 @@ final class OutputSinks {
     try {
       sink.close();
     } catch (IOException e) {
-      LOG.warn("The sink of '{}' did not close: {}", target.output(), e.toString());
+      LOG.warn("The sink of '{}' did not close", target.output(), Thrown.withoutRecords(e));
     }
   }
 

@@ -127,6 +127,7 @@ final class Sweeper {
           () -> {
             var eraser = new PackEraser(store, manifest, history, now);
             eraser.erase();
+            store.dropDrafts(purge.pipeline());
             return eraser.eraseLateWrites();
           },
           open -> {

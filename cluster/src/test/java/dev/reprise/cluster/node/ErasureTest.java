@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.connect.Connector;
+import dev.reprise.cluster.quoting.Quoting;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.ClusterStore;
 import dev.reprise.client.Job;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants a marker in state and in a crash, and searches the store and the log for it. */
 @Tag("slow")
@@ -91,6 +95,51 @@ class ErasureTest {
         .contains("Cards.java", "no such customer")
         .contains("IllegalStateException")
         .doesNotContain(CARD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"send://x", "service://x", "service://x?delivery=at-least-once"})
+  void theLogHasNoRecordThatAnOutputQuotes(String url) throws Exception {
+    Path services = Files.createDirectories(dir.resolve("library/META-INF/services"));
+    Files.writeString(services.resolve(Connector.class.getName()), Quoting.class.getName());
+    Files.write(Files.createDirectory(dir.resolve("in")).resolve("a"), List.of('"' + CARD + '"'));
+    PrintStream err = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.submit(
+          new Job(
+              "p",
+              PipelineJar.of(dir, Quoting.class, dir.resolve("library")),
+              Map.of("url", url),
+              Map.of("in", dir + "/in?follow=true"),
+              Map.of("out", url),
+              1,
+              Duration.ofMillis(100),
+              null));
+      eventually(() -> cluster.client.status("p").toString().contains(CARD));
+      eventually(() -> log.toString(UTF_8).contains("IOException"));
+    } finally {
+      System.setErr(err);
+    }
+    assertThat(log.toString(UTF_8)).doesNotContain(CARD);
+  }
+
+  @Test
+  void aPurgeTakesTheDraftOfAWriterThatDied() throws Exception {
+    try (var cluster = new TestCluster(dir, 1)) {
+      submit(cluster, List.of(line(1, "other")));
+      awaitOutput(cluster);
+      for (String pipeline : List.of("p", "q")) {
+        Path draft = dir.resolve("store/.reprise-draft-" + pipeline + "~of-a-killed-node");
+        Files.writeString(draft, pipeline.equals("p") ? CARD : KEPT_CARD);
+      }
+
+      cluster.client.purge("p", Instant.EPOCH, Instant.now());
+
+      assertThat(filesWith(CARD)).isEmpty();
+      assertThat(filesWith(KEPT_CARD)).hasSize(1);
+    }
   }
 
   /** Each seed is a pipeline, with markers in a field that is not read, in state and in a crash. */

@@ -140,7 +140,7 @@ final class TimedClient {
       client.sender.close();
     } catch (Throwable e) {
       LoggerFactory.getLogger(TimedClient.class)
-          .warn("A client did not close: {}", Secrets.redact(Thrown.describe(e)));
+          .warn("A client did not close", Thrown.withoutRecords(e));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.connect.sink;
 
+import dev.reprise.host.Thrown;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.effects.Outside;
@@ -7,6 +8,7 @@ import dev.reprise.formats.OutgoingValues;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +57,9 @@ public final class AtLeastOnceSender {
         sent = new StagedMessages(ids, sent, finishing).passAll(lines);
       }
     } catch (IOException e) {
-      failure = new UncheckedIOException(e);
+      failure = new SinkFailed(e);
+    } catch (UncheckedIOException e) {
+      failure = new SinkFailed(Objects.requireNonNull(e.getCause()));
     } catch (RuntimeException e) {
       failure = e;
     } finally {
@@ -74,7 +78,9 @@ public final class AtLeastOnceSender {
       writer.flush();
       sent = 0;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new SinkFailed(e);
+    } catch (UncheckedIOException e) {
+      throw new SinkFailed(Objects.requireNonNull(e.getCause()));
     }
   }
 
@@ -91,8 +97,9 @@ public final class AtLeastOnceSender {
       if (sink != null) {
         sink.close();
       }
-    } catch (IOException e) {
-      LoggerFactory.getLogger(AtLeastOnceSender.class).warn("A sink did not close", e);
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(AtLeastOnceSender.class)
+          .warn("A sink did not close", Thrown.withoutRecords(e));
     }
   }
 }

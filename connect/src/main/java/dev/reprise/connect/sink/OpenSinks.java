@@ -1,5 +1,6 @@
 package dev.reprise.connect.sink;
 
+import dev.reprise.host.Thrown;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.Sink;
@@ -115,7 +116,7 @@ final class OpenSinks {
     try {
       sink.close();
     } catch (IOException | RuntimeException e) {
-      LOG.warn("A sink did not close", e);
+      LOG.warn("A sink did not close", Thrown.withoutRecords(e));
     }
   }
 }

@@ -43,19 +43,18 @@ public final class Crowd implements AutoCloseable {
     Path scratch = cluster.cli().scratch();
     input = Files.createFile(Files.createDirectories(scratch.resolve("in")).resolve("a.jsonl"));
     Path jar = LedgerJar.write(scratch.resolve("numbering.jar"), Numbering.class);
-    String pipeline =
-        """
+    String all =
+        IntStream.range(0, size)
+            .mapToObj(it ->
+                """
         ---
         name: %s
         code: "%s"
         parallelism: %d
         inputs: {in: "%s?follow=true"}
         outputs: {out: "%s"}
-        """;
-    String all =
-        IntStream.range(0, size)
-            .mapToObj(it ->
-                pipeline.formatted(
+        """
+.formatted(
                     names.get(it),
                     jar,
                     it % 10 == 0 ? 3 : 1,
