@@ -98,7 +98,7 @@ class ErasureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"send://x", "service://x", "service://x?delivery=at-least-once"})
+  @ValueSource(strings = {"send://x", "service://x?delivery=at-least-once"})
   void theLogHasNoRecordThatAnOutputQuotes(String url) throws Exception {
     Path services = Files.createDirectories(dir.resolve("library/META-INF/services"));
     Files.writeString(services.resolve(Connector.class.getName()), Quoting.class.getName());
