@@ -1,6 +1,5 @@
 package dev.reprise.runtime;
 
-import dev.reprise.connect.sink.SinkFailed;
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
@@ -8,6 +7,7 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.recorder.LogWriter;
+import dev.reprise.connect.sink.SinkFailed;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.effects.OwnThreads;

@@ -1,7 +1,5 @@
 package dev.reprise.store;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
@@ -29,6 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -413,7 +413,9 @@ public final class DirectoryStore implements RenamingStore {
     }
   }
 
-  /** A draft that has a second link stays, as the sign that its object's name may not be durable. */
+  /**
+   * A draft that has a second link stays, as the sign that its object's name may not be durable.
+   */
   @Override
   public void dropDrafts(String pipeline) throws IOException {
     for (Path draft : drafts(draftsOf(pipeline))) {

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.host.Thrown;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.Connectors;
@@ -10,6 +9,7 @@ import dev.reprise.connect.sink.Destination;
 import dev.reprise.connect.sink.FolderSink;
 import dev.reprise.connect.sink.PartSink;
 import dev.reprise.connect.sink.RollingFolderSink;
+import dev.reprise.host.Thrown;
 import dev.reprise.protocol.Environment;
 import dev.reprise.store.Location;
 import dev.reprise.store.Parallel;

@@ -7,11 +7,11 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.connect.Connector;
-import dev.reprise.cluster.quoting.Quoting;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.ClusterStore;
 import dev.reprise.client.Job;
 import dev.reprise.cluster.pipelines.Cards;
+import dev.reprise.cluster.quoting.Quoting;
 import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.protocol.access.Keyring;
 import dev.reprise.protocol.access.RoleGrant;

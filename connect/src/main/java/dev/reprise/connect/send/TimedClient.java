@@ -9,7 +9,6 @@ import dev.reprise.effects.OwnThreads;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.DeclaredSender;
 import dev.reprise.formats.SingleValues;
-import dev.reprise.host.Secrets;
 import dev.reprise.host.Threads;
 import dev.reprise.host.Thrown;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package dev.reprise.connect.sink;
 
-import dev.reprise.host.Thrown;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.effects.Outside;
 import dev.reprise.formats.OutgoingValues;
+import dev.reprise.host.Thrown;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,9 +1,9 @@
 package dev.reprise.connect.sink;
 
-import dev.reprise.host.Thrown;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.host.Thrown;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;

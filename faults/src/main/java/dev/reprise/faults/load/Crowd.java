@@ -47,19 +47,19 @@ public final class Crowd implements AutoCloseable {
         IntStream.range(0, size)
             .mapToObj(it ->
                 """
-        ---
-        name: %s
-        code: "%s"
-        parallelism: %d
-        inputs: {in: "%s?follow=true"}
-        outputs: {out: "%s"}
-        """
-.formatted(
-                    names.get(it),
-                    jar,
-                    it % 10 == 0 ? 3 : 1,
-                    input.getParent(),
-                    cluster.place("out/" + names.get(it)).forNodes()))
+                ---
+                name: %s
+                code: "%s"
+                parallelism: %d
+                inputs: {in: "%s?follow=true"}
+                outputs: {out: "%s"}
+                """
+                    .formatted(
+                        names.get(it),
+                        jar,
+                        it % 10 == 0 ? 3 : 1,
+                        input.getParent(),
+                        cluster.place("out/" + names.get(it)).forNodes()))
             .collect(joining());
     cluster.cli().run("apply", Files.writeString(scratch.resolve("crowd.yaml"), all)).orThrow();
   }
