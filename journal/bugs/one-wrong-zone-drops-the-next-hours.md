@@ -8,3 +8,4 @@
 - **Options.** A plain limit of ten minutes stops every simulation that crosses the present in steps of an hour. Waiting for a late record alone lets the wrong one close windows early, and those may be published first. Capping the watermark at the clock would put the clock in every source's log. A first draft went by the clock alone, and so let the record in on a later attempt, once its time had come. Now the last crash's time stays refused.
 - **Cost.** One reading of the clock for each read, and three comparisons for each record. Not measured. A live input that is sent a record from the future to flush its windows now needs `allowFutureTimes()`.
 - **What remains.** If the input has not been seen live and the wrong record commits before a sound one comes, the windows that it closed are published before the stop. A wrong time that is already past when it is first read can't be told from a gap.
+- **Why that is not mended.** Take an input of old records and then one that is nine hours ahead, with nothing after it. If it is a test or a simulation that flushes its windows so, as programs for 0.7.0 may, the windows must be published. If the zone is wrong, they must not be. The two inputs have the same bytes and the same timing, so any rule either stops every such healthy pipeline or lets the wrong one publish. Holding the watermark until another record comes would leave the first kind unpublished for ever.
