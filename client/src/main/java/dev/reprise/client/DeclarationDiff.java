@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.reprise.store.manifest.ScreenedManifest;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.UrlParts;
 import dev.reprise.store.manifest.CodeFile;
@@ -83,9 +84,9 @@ public final class DeclarationDiff {
         Stream.concat(wanted.parameters().keySet().stream(), wanted.unsetIn(running).stream())
             .toList()) {
       String value = wanted.parameters().get(key);
-      if (Objects.equals(value, bug.parameters().get(key))
-          && !Objects.equals(value, bug.fixed().get(key))
-          && !Objects.equals(value, running.parameters().get(key))) {
+      if (ScreenedManifest.has(bug.parameters().get(key), value)
+          && !ScreenedManifest.has(bug.fixed().get(key), value)
+          && !ScreenedManifest.has(running.parameters().get(key), value)) {
         back.add("the parameter " + key);
       }
     }
@@ -178,7 +179,7 @@ public final class DeclarationDiff {
 
   private void compareParameter(String key, Submission running, @Nullable String wanted) {
     String is = running.parameters().get(key);
-    if (!Objects.equals(is, wanted)) {
+    if (!ScreenedManifest.has(is, wanted)) {
       found.add(new Difference("parameter " + key, is, wanted, Remedy.NEW_PARAMETERS));
     }
   }

@@ -2,6 +2,8 @@ package dev.reprise.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.manifest.ScreenedManifest;
 import dev.reprise.protocol.access.Caller;
 import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.access.Right;
@@ -50,6 +52,7 @@ public record StoreCall(
   private static final Pattern OF_A_PIPELINE =
       Pattern.compile("pipelines/([^/]+)/(.*)", Pattern.DOTALL);
   private static final Pattern NOTES = Pattern.compile("(manifest|folders|footprints)/");
+  private static final Pattern SEALED = Pattern.compile("manifest/(changes/|marks/summary-)");
   private static final Pattern WRITTEN_BY_COMMANDS =
       Pattern.compile("(code|forks|footprints|repairs|tables|left|data/0{10})/");
 
@@ -139,7 +142,7 @@ public record StoreCall(
   public void answer(Store store, Caller caller, byte[] query, OutputStream reply)
       throws IOException {
     if (method == Method.READ || method == Method.READ_RANGE) {
-      read(store, reply);
+      read(asSeenBy(caller, store), reply);
       return;
     }
     Object result;
@@ -151,6 +154,23 @@ public record StoreCall(
     }
     reply.write(FOUND);
     reply.write(Json.bytes(result));
+  }
+
+  /** The store, or one with only a screened copy of the object, if that is of a manifest. */
+  private Store asSeenBy(Caller caller, Store store) throws IOException {
+    Matcher parts = OF_A_PIPELINE.matcher(name);
+    if (!parts.matches()
+        || !SEALED.matcher(parts.group(2)).lookingAt()
+        || caller.seesRecordsOf(parts.group(1))) {
+      return store;
+    }
+    var screened = new MemoryStore();
+    try {
+      screened.create(name, ScreenedManifest.read(store, name));
+    } catch (NoSuchFileException _) {
+      // It is absent there too.
+    }
+    return screened;
   }
 
   private Object call(Store store, Caller caller, byte[] content) throws IOException {

@@ -6,6 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.ScreenedManifest;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.ClusterStore;
@@ -142,6 +145,36 @@ class ErasureTest {
     }
   }
 
+  @Test
+  void theRoleOperateReadsAManifestWithNoParameterAndNoRecord() throws Exception {
+    try (var cluster = new TestCluster(dir, 1)) {
+      runToACrash(cluster, "p", new SplittableRandom(0), Map.of("account", KEPT_CARD));
+      eventually(() -> new Manifest(cluster.store, "p").read().toString().contains(CARD));
+      String token =
+          new Keyring(cluster.store).create("ops", List.of(RoleGrant.parse("operate"))).text();
+      try (var remote = new ClusterStore("reprise://" + cluster.nodes.getFirst().member(), token);
+          var operator = ClusterClient.connect(remote)) {
+        operator.stop("p");
+
+        for (var object : remote.list("pipelines/p/manifest/", "")) {
+          var bytes = ByteBuffer.allocate(1 << 20);
+          try {
+            remote.read(object.name(), 0, bytes);
+          } catch (NoSuchFileException _) {
+            // It has been trimmed.
+          }
+          assertThat(new String(bytes.array(), 0, bytes.position(), UTF_8))
+              .doesNotContain(CARD, KEPT_CARD);
+        }
+        History seen = new Manifest(remote, "p").read();
+        assertThat(seen.crashes().getLast().exception()).contains("Exception");
+        String account = seen.version().submission().parameters().get("account");
+        assertThat(ScreenedManifest.has(account, KEPT_CARD)).isTrue();
+        assertThat(ScreenedManifest.has(account, CARD)).isFalse();
+      }
+    }
+  }
+
   /** Each seed is a pipeline, with markers in a field that is not read, in state and in a crash. */
   @Test
   void noMarkerReachesTheRoleStatusOrOutlivesItsPurge() throws Exception {
@@ -156,7 +189,7 @@ class ErasureTest {
       try (var remote = new ClusterStore("reprise://" + cluster.nodes.getFirst().member(), token);
           var watcher = ClusterClient.connect(remote)) {
         for (String name : names) {
-          runToACrash(cluster, name, new SplittableRandom(names.indexOf(name)));
+          runToACrash(cluster, name, new SplittableRandom(names.indexOf(name)), Map.of());
           assertThat(watcher.status(name).toString())
               .contains("Exception")
               .doesNotContain(CARD, KEPT_CARD);
@@ -179,7 +212,7 @@ class ErasureTest {
     assertThat(log.toString(UTF_8)).doesNotContain(CARD, KEPT_CARD);
   }
 
-  private void runToACrash(TestCluster cluster, String name, SplittableRandom random)
+  private void runToACrash(TestCluster cluster, String name, SplittableRandom random, Map<String, String> parameters)
       throws Exception {
     Path in =
         Files.createFile(Files.createDirectories(dir.resolve("in").resolve(name)).resolve("a"));
@@ -187,7 +220,7 @@ class ErasureTest {
         new Job(
             name,
             PipelineJar.of(dir, Cards.class),
-            Map.of(),
+            parameters,
             Map.of("in", in.getParent() + "?follow=true"),
             Map.of("out", cluster.outputFolder(name).toString()),
             1 + random.nextInt(4),

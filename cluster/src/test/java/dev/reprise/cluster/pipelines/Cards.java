@@ -9,6 +9,7 @@ public final class Cards implements PipelineDefinition {
 
   @Override
   public void define(Pipeline pipeline) {
+    var _ = pipeline.parameter("account", "");
     pipeline
         .read("in", Change.class)
         .untimed()

@@ -3,6 +3,7 @@ package dev.reprise.faults.rig;
 import dev.reprise.fixtures.FreePorts;
 import dev.reprise.fixtures.Minio;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,10 +32,11 @@ public final class ShardedCluster implements AutoCloseable {
     Path logs = Files.createDirectories(folder.resolve("logs"));
     for (int number = 1; number <= serverCount; number++) {
       Minio minio = Minio.start(data.resolve("server-" + number));
-      var address = new InetSocketAddress("127.0.0.1", minio.port());
+      var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), minio.port());
+      InetAddress host = InetAddress.ofLiteral("127.0.0." + number);
       servers.add(minio);
-      fronts.add(new StoreProxy(new InetSocketAddress("127.0.0." + number, frontPort), address));
-      bypasses.add(new StoreProxy(new InetSocketAddress("127.0.0." + number, bypassPort), address));
+      fronts.add(new StoreProxy(new InetSocketAddress(host, frontPort), address));
+      bypasses.add(new StoreProxy(new InetSocketAddress(host, bypassPort), address));
     }
     Map<String, String> environment = new HashMap<>(Minio.environment());
     environment.put("REPRISE_STORE", place("store").forNodes());

@@ -90,6 +90,14 @@ record SectionedJson(Store store, String name, byte[] start, int frontBytes, Sec
     return new SectionedJson(store, name, start, end + 1, head);
   }
 
+  /** The object with another head. Its {@code start} must be all of it. */
+  byte[] with(Object otherHead, FeatureLevel level) {
+    var object = new Builder();
+    int from = frontBytes + head.length;
+    object.sections.write(start, from, start.length - from);
+    return object.seal(otherHead, level);
+  }
+
   <T> T head(Class<T> type) throws IOException {
     return read(frontBytes, head, type);
   }
