@@ -2,7 +2,6 @@ package dev.reprise.client;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.reprise.store.manifest.ScreenedManifest;
 import dev.reprise.connect.Connectors;
 import dev.reprise.connect.UrlParts;
 import dev.reprise.store.manifest.CodeFile;
@@ -12,6 +11,7 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.Scaling;
+import dev.reprise.store.manifest.ScreenedManifest;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;

@@ -2,15 +2,15 @@ package dev.reprise.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.store.MemoryStore;
-import dev.reprise.store.manifest.ScreenedManifest;
 import dev.reprise.protocol.access.Caller;
 import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.access.Right;
 import dev.reprise.store.Json;
+import dev.reprise.store.MemoryStore;
 import dev.reprise.store.ObjectNames;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.ScreenedManifest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

@@ -6,9 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
-import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.ScreenedManifest;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.ClusterStore;
@@ -19,11 +16,14 @@ import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.protocol.access.Keyring;
 import dev.reprise.protocol.access.RoleGrant;
 import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.ScreenedManifest;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -212,7 +212,8 @@ class ErasureTest {
     assertThat(log.toString(UTF_8)).doesNotContain(CARD, KEPT_CARD);
   }
 
-  private void runToACrash(TestCluster cluster, String name, SplittableRandom random, Map<String, String> parameters)
+  private void runToACrash(
+      TestCluster cluster, String name, SplittableRandom random, Map<String, String> parameters)
       throws Exception {
     Path in =
         Files.createFile(Files.createDirectories(dir.resolve("in").resolve(name)).resolve("a"));
