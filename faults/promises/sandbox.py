@@ -48,6 +48,13 @@ class Host:
         if self.process:
             self.process.send_signal(number)
 
+    def is_still(self):
+        """Whether every thread has stopped. After SIGSTOP, each first ends the system call that it is in."""
+        try:
+            return not self.process or all(open(it).read().rpartition(") ")[2][0] in "TZ" for it in glob.glob(f"/proc/{self.process.pid}/task/*/stat"))
+        except OSError:
+            return False
+
     def kill(self, number=signal.SIGKILL):
         process, self.process = self.process, None
         if process:
