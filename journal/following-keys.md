@@ -6,9 +6,9 @@
 
 - A key that is the same expression over an input's fields on every branch is known as that expression. It passes whatever else a function does, so the fix of `parcel-eta` needs no option.
 - Any other is known by a digest of all the functions before it, with what they captured and all the code that they reach. It passes only if that is unchanged.
-- A static field of the pipeline's own counts by its value, if that is plain. An object of the JDK that can't be looked into counts by its class and the parameters.
+- A static field of the pipeline's own counts by its value, if that is plain. An object of the JDK that can't be looked into counts by the code that defined the pipeline.
 
-Aggregates and orders are compared in the same way. Samples still run, since they give a better reason and have the nodes' zone, but a trial takes only the first 128 KiB where the code has settled the matter.
+Aggregates and orders are compared in the same way. Samples still run, since they give a better reason and have the nodes' zone, but they never settle a key.
 A lambda does not tell which method it calls unless it is serializable, so the copy that is inspected has all of its lambdas made so.
 
 ## Options
@@ -27,14 +27,11 @@ Only the last was built.
 One run each, on a busy machine, for both jars together: 0.7 to 1.1 s for five plain pipelines, and 4.3 to 5.2 s for a hosted job with Flink in its jar.
 A hosted function's records are never followed, so a fix of one asks for each operator with state behind it. So does a fix before a key that comes from state, from `split`, or from an object that setters fill.
 
-## What is still only sampled
+## What it trusts
 
-- A filter or a class that chooses between two ways to one operator, each with its own key. Filters are left out of the digest, lest each change of one ask.
-- What a function adds to a `StateField.total`.
-- In `try` and `repair`, a changed key that samples could show. They ask only if a table or an earlier operator hides it, since "cannot verify" for each fix of a parser would make them useless.
-- `TestPipeline.upgrade`, whose lambdas are not loaded from a jar.
+[What was at first only sampled](bugs/some-changes-were-only-sampled.md) is now followed, in `try`, `repair` and `TestPipeline` too.
 
-The analysis also trusts that no reflection sets a field, and that no filter changes a record's list in place.
+The analysis trusts that no reflection sets a field, and that no filter changes a record's list in place.
 
 ## What the first tester found
 

@@ -61,8 +61,7 @@ public final class CapturedMeanings {
     }
   }
 
-  /** Returns how many records of each operator were tried. */
-  static Map<String, Long> check(
+  static void check(
       Store store,
       History history,
       StartingPoint start,
@@ -75,19 +74,8 @@ public final class CapturedMeanings {
     Path oldJar = jarOf(store, start.version());
     try {
       var was = new Side(oldJar, start.version().submission().parameters(), start.version().plan());
-      Map<String, Long> tried = new TreeMap<>();
       refuse(
-          refusal(
-              store,
-              history,
-              start,
-              was,
-              new Side(jar, parameters, plan),
-              kept,
-              repairs,
-              ALL,
-              tried));
-      return tried;
+          refusal(store, history, start, was, new Side(jar, parameters, plan), kept, repairs, ALL));
     } finally {
       Files.delete(oldJar);
     }
@@ -113,8 +101,7 @@ public final class CapturedMeanings {
             new Side(jar, parameters, plan),
             kept,
             false,
-            ALL,
-            new TreeMap<>()));
+            ALL));
   }
 
   /**
@@ -171,8 +158,7 @@ public final class CapturedMeanings {
               new Side(jar == null ? own : jar, parameters, plan),
               kept,
               true,
-              lastEpoch,
-              new TreeMap<>());
+              lastEpoch);
       return refusal != null
           ? refusal
           : UpgradeCheck.refusalOfRenaming(next.plan(), start.snapshots(), plan, kept);
@@ -202,8 +188,7 @@ public final class CapturedMeanings {
       Side is,
       List<String> kept,
       boolean mendsTotals,
-      long lastTried,
-      Map<String, Long> tried)
+      long lastTried)
       throws IOException {
     List<String> carried =
         is.plan.operators().stream()
@@ -235,13 +220,10 @@ public final class CapturedMeanings {
       if (mendsTotals) {
         check.mendingTotals();
       }
-      String refusal =
-          JarClasses.areSame(was.jar, is.jar)
-                  && UpgradeCheck.meanTheSame(was.parameters, is.parameters)
-              ? check.refusal()
-              : check.refusalUnlessTried();
-      tried.putAll(check.recordsTried());
-      return refusal;
+      return JarClasses.areSame(was.jar, is.jar)
+              && UpgradeCheck.meanTheSame(was.parameters, is.parameters)
+          ? check.refusal()
+          : check.refusalUnlessTried();
     }
   }
 

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +21,6 @@ final class StateChecks {
   private final Submission submission;
   private final Plan plan;
   private final Replanning replanning;
-  private Map<String, Long> tried = Map.of();
 
   StateChecks(UpgradePlan upgrade, Version next) {
     this.upgrade = upgrade;
@@ -128,19 +126,8 @@ final class StateChecks {
     }
   }
 
-  /**
-   * Says how much the checks rest on, and names each new operator that will lack the records which
-   * its inputs have already given.
-   */
+  /** Names each new operator that will lack the records which its inputs have already given. */
   void noteLimits() {
-    if (!tried.isEmpty()) {
-      LOG.warn(
-          "Both versions were compared on {}. A changed key or aggregate that none of those shows"
-              + " is not noticed",
-          tried.entrySet().stream()
-              .map(it -> "%,d captured records of %s".formatted(it.getValue(), it.getKey()))
-              .collect(Collectors.joining(", ")));
-    }
     StartingPoint from = upgrade.repaired != null ? upgrade.repaired : upgrade.start;
     Set<String> begun = new HashSet<>();
     from.snapshots().forEach(it -> begun.add(it.operator()));
@@ -177,16 +164,15 @@ final class StateChecks {
       return;
     }
     try {
-      tried =
-          CapturedMeanings.check(
-              upgrade.store,
-              upgrade.history,
-              upgrade.start,
-              upgrade.job.jar(),
-              submission.parameters(),
-              plan,
-              upgrade.change.kept(),
-              upgrade.repair != null);
+      CapturedMeanings.check(
+          upgrade.store,
+          upgrade.history,
+          upgrade.start,
+          upgrade.job.jar(),
+          submission.parameters(),
+          plan,
+          upgrade.change.kept(),
+          upgrade.repair != null);
     } catch (IllegalArgumentException e) {
       throw replanning.isOnlyCompiledAnew()
           ? new IllegalArgumentException(replanning.explain(String.valueOf(e.getMessage())), e)

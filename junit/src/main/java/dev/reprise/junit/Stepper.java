@@ -132,7 +132,9 @@ final class Stepper implements AutoCloseable {
       var is = new StateMeaningCheck.Code(next, parameters, upgraded);
       try {
         refusal =
-            new StateMeaningCheck(was, is, snapshots, this::samples, kept).refusalUnlessTried();
+            new StateMeaningCheck(was, is, snapshots, this::samples, kept)
+                .followingCopies()
+                .refusalUnlessTried();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -42,7 +42,7 @@ public final class TestPipeline implements AutoCloseable {
   private @Nullable Stepper stepper;
 
   private TestPipeline(Supplier<PipelineDefinition> code) {
-    this.code = Reloaded.of(code);
+    this.code = Reloaded.forEachTask(code);
   }
 
   /** {@code code} is asked for a new definition whenever a task starts, as in production. */
@@ -170,7 +170,9 @@ public final class TestPipeline implements AutoCloseable {
     Class<? extends PipelineDefinition> fitting =
         Recompiler.fitting(given, () -> PlanRule.stored(running.plan.scriptVersion()));
     running.upgrade(
-        fitting.equals(given) ? Reloaded.of(next) : Reloaded.of(fitting), List.of(dropped), kept);
+        fitting.equals(given) ? Reloaded.forEachTask(next) : Reloaded.of(fitting),
+        List.of(dropped),
+        kept);
     kept = List.of();
     return this;
   }

@@ -103,14 +103,12 @@ class TestPipelineTest {
     }
   }
 
-  /** A known issue: the inner assertion is what should hold, and is expected to fail. */
   @Test
-  void aStaticFieldShouldBeLostToo() {
+  void aStaticFieldIsLostToo() {
     try (var test = TestPipeline.of(CountsInAStatic::new)) {
       List<Long> seen =
           test.send("sales", new Sale("a", 0, 0), new Sale("a", 0, 0)).output("seen", Long.class);
-      assertThatThrownBy(() -> assertThat(seen).containsExactly(1L, 1L))
-          .isInstanceOf(AssertionError.class);
+      assertThat(seen).containsExactly(1L, 1L);
     }
   }
 

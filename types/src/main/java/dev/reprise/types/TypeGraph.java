@@ -42,6 +42,7 @@ public final class TypeGraph {
   private final boolean recordsChange;
   private boolean widensKotlins;
   boolean hasOwnConverter;
+  private final List<Object> converters = new ArrayList<>();
   private final Set<NamedType> unfinished = new HashSet<>();
   private boolean recursive;
   private final List<String> kotlinsPlaces = new ArrayList<>();
@@ -79,6 +80,11 @@ public final class TypeGraph {
     return List.copyOf(all);
   }
 
+  /** The pipeline's own converters, once for each use. */
+  public List<Object> converters() {
+    return List.copyOf(converters);
+  }
+
   /**
    * A field.
    *
@@ -97,6 +103,9 @@ public final class TypeGraph {
     Conversion conversion = Conversion.find(use, place.converter, place.name);
     if (conversion != null) {
       hasOwnConverter |= conversion.isOwn();
+      if (conversion.to() instanceof Conversion.Own own) {
+        converters.add(own.converter());
+      }
       // An array's elements may be what the field's converter is for.
       var inside =
           new Place(

@@ -279,6 +279,17 @@ class UntriedUpgradeTest {
   }
 
   @Test
+  void aRepairIsAskedAboutAKeyThatNoCapturedRecordShows() throws Exception {
+    run(Job.EVERY_OPERATOR);
+    Path rare = cluster.jar(Measuring.Shortened.class);
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> CapturedMeanings.check(cluster.store, history(), rare, Map.of(), List.of()))
+        .withMessageContaining("one (the code that its keys come from is different)");
+    CapturedMeanings.check(cluster.store, history(), rare, Map.of(), List.of("one", "two"));
+  }
+
+  @Test
   void codeThatMakesLookupsIsTriedWithTheRecordedAnswers() throws Exception {
     run(cluster.jar(Spelling.class), Job.EVERY_OPERATOR);
     assertThatIllegalArgumentException()

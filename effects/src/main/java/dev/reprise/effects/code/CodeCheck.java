@@ -65,6 +65,8 @@ public final class CodeCheck {
               .thenComparingInt(Finding::line)
               .thenComparing(Finding::hazard));
 
+  boolean changesStatics;
+
   private CodeCheck(String definition, ClassFiles classes, List<String> ownPackages) {
     this.definition = definition;
     this.classes = classes;
@@ -77,6 +79,15 @@ public final class CodeCheck {
    * @param otherPackages are checked as well
    */
   public static List<Finding> of(Class<?> definition, List<String> otherPackages) {
+    return List.copyOf(checked(definition, otherPackages).findings);
+  }
+
+  /** Whether one of those findings is that an event changes what a static field holds. */
+  static boolean changesStatics(Class<?> definition) {
+    return checked(definition, List.of()).changesStatics;
+  }
+
+  private static CodeCheck checked(Class<?> definition, List<String> otherPackages) {
     String name = definition.getName().replace('.', '/');
     String organisation = ORGANISATION.matcher(name).results().findFirst().orElseThrow().group();
     var check =
@@ -89,7 +100,7 @@ public final class CodeCheck {
                 .toList());
     check.run();
     check.run(); // Now that it is known what each field may hold.
-    return List.copyOf(check.findings);
+    return check;
   }
 
   private void run() {

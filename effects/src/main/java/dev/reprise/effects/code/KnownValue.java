@@ -11,6 +11,8 @@ final class KnownValue {
   enum Trait {
     /** It outlives the event: a static, or something made as the pipeline was defined. */
     LONG_LIVED,
+    /** It is a static field of the pipeline's own, or is reached through one. */
+    STATIC,
     /** It came from a field whose findings are suppressed. */
     EXCUSED,
     /** A generator with state. */
@@ -55,7 +57,7 @@ final class KnownValue {
   /** Something that is reached through this value, and lives as long. */
   KnownValue part() {
     KnownValue part = copy();
-    part.traits.retainAll(EnumSet.of(Trait.LONG_LIVED, Trait.EXCUSED));
+    part.traits.retainAll(EnumSet.of(Trait.LONG_LIVED, Trait.STATIC, Trait.EXCUSED));
     return part;
   }
 }

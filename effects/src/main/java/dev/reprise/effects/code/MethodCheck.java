@@ -5,6 +5,7 @@ import static dev.reprise.effects.code.KnownValue.Trait.HASHED;
 import static dev.reprise.effects.code.KnownValue.Trait.IDENTITY;
 import static dev.reprise.effects.code.KnownValue.Trait.LONG_LIVED;
 import static dev.reprise.effects.code.KnownValue.Trait.SEEDED;
+import static dev.reprise.effects.code.KnownValue.Trait.STATIC;
 import static dev.reprise.effects.code.KnownValue.Trait.UNORDERED;
 import static java.lang.invoke.MethodHandleInfo.REF_invokeStatic;
 import static java.lang.invoke.MethodHandleInfo.REF_newInvokeSpecial;
@@ -163,7 +164,7 @@ final class MethodCheck {
     KnownValue declared = check.field(access.field());
     KnownValue value =
         opcode == Opcode.GETSTATIC || opcode == Opcode.PUTSTATIC
-            ? new KnownValue().and(LONG_LIVED, declared != null)
+            ? new KnownValue().and(LONG_LIVED, declared != null).and(STATIC, declared != null)
             : stack.pop().part();
     if (declared != null) {
       value.traits.addAll(declared.traits);
@@ -182,7 +183,12 @@ final class MethodCheck {
   private void changed(KnownValue value, boolean defining) {
     if (!defining && value.is(LONG_LIVED) && !value.is(EXCUSED)) {
       report(Hazard.MUTABLE_STATE, "changes " + value.name + ", which outlives the event");
+      noteChange(value);
     }
+  }
+
+  private void noteChange(KnownValue value) {
+    check.changesStatics |= value.is(STATIC) && !visit.excused();
   }
 
   private void call(InvokeInstruction call) {
@@ -212,6 +218,9 @@ final class MethodCheck {
     Hazard hazard = Hazard.ofCalling(method, target.type().stringValue());
     if (hazard != null && !receiver.is(EXCUSED)) {
       report(hazard, "calls " + shown);
+      if (hazard == Hazard.MUTABLE_STATE) {
+        noteChange(receiver);
+      }
     } else if (defining && READS_CLOCK.matcher(method).matches()) {
       report(Hazard.CLOCK, "calls " + shown + " before any event");
     } else if (defining && (DRAWS.matcher(method).matches() || (draws && !receiver.is(SEEDED)))) {

@@ -36,6 +36,14 @@ public final class Reloaded {
         }
       };
 
+  private static final ClassValue<Boolean> CHANGES_STATICS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return !type.isHidden() && CodeCheck.changesStatics(type);
+        }
+      };
+
   private static final ClassValue<AtomicReference<@Nullable ClassLoader>> WITH_NATIVE_CODE =
       new ClassValue<>() {
         @Override
@@ -61,6 +69,19 @@ public final class Reloaded {
    */
   public static Supplier<PipelineDefinition> of(Supplier<PipelineDefinition> code) {
     return of(code, CONSTRUCTORS::get);
+  }
+
+  /**
+   * As {@link #of(Supplier)}, but if its events change static fields, each copy has its own, as on
+   * a node that the task has just moved to.
+   */
+  public static Supplier<PipelineDefinition> forEachTask(Supplier<PipelineDefinition> code) {
+    return of(
+        code,
+        type ->
+            CHANGES_STATICS.get(type) && WITH_NATIVE_CODE.get(type).get() == null
+                ? reload(type)
+                : CONSTRUCTORS.get(type));
   }
 
   private static Supplier<PipelineDefinition> of(
@@ -115,6 +136,15 @@ public final class Reloaded {
     Class<?> type = definition.getClass();
     Optional<Constructor<?>> own = type.isHidden() ? Optional.empty() : reload(type);
     return of(() -> definition, _ -> own);
+  }
+
+  /** A copy whose lambdas tell which methods they call, or null if it can't be copied. */
+  @SuppressWarnings("ReferenceEquality")
+  public static @Nullable PipelineDefinition toInspect(PipelineDefinition definition) {
+    Class<?> type = definition.getClass();
+    Optional<Constructor<?>> own = type.isHidden() ? Optional.empty() : reload(type, true);
+    PipelineDefinition copy = of(() -> definition, _ -> own).get();
+    return copy == definition ? null : copy;
   }
 
   /**
@@ -250,6 +280,10 @@ public final class Reloaded {
   }
 
   private static Optional<Constructor<?>> reload(Class<?> type) {
+    return reload(type, false);
+  }
+
+  private static Optional<Constructor<?>> reload(Class<?> type, boolean toInspect) {
     ClassLoader original = type.getClassLoader();
 
     var loader =
@@ -258,6 +292,7 @@ public final class Reloaded {
           protected Class<?> findClass(String name) throws ClassNotFoundException {
             ClassModel model = new ClassFiles(original).find(name.replace('.', '/'));
             if (model != null
+                && !toInspect
                 && model.methods().stream().anyMatch(it -> it.flags().has(AccessFlag.NATIVE))) {
               WITH_NATIVE_CODE.get(type).compareAndSet(null, this);
             }
@@ -274,6 +309,9 @@ public final class Reloaded {
             return original.getResources(name);
           }
         };
+    if (toInspect) {
+      loader.beginInspection();
+    }
     return constructorIn(loader, type);
   }
 

@@ -4,6 +4,7 @@ import dev.reprise.api.Aggregate;
 import dev.reprise.api.internal.StateSettings;
 import dev.reprise.formats.GeneratedUnits;
 import dev.reprise.types.TypeChanges;
+import dev.reprise.types.TypeGraph;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -104,6 +105,12 @@ public final class StateDescription implements StateSettings {
   /** By name, the functions that place records, each as a fold that gives the last one's place. */
   public Map<String, Aggregate<?, ?>> placings() {
     return Collections.unmodifiableMap(placings);
+  }
+
+  /** The converters through which its keys and values are stored. */
+  public List<Object> converters() {
+    return new TreeMap<>(storedTypes())
+        .values().stream().flatMap(it -> new TypeGraph(it).converters().stream()).toList();
   }
 
   /**

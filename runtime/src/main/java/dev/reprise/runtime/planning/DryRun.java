@@ -84,9 +84,6 @@ public final class DryRun {
   /** For each function that places records, by name, the place that it gave to each. */
   final Map<String, List<TrialTotal>> places = new LinkedHashMap<>();
 
-  /** How many records it was given. */
-  long records;
-
   final FieldTotals fieldTotals;
 
   private final Dataflow dataflow;
@@ -161,7 +158,6 @@ public final class DryRun {
       this.dataflow = Dataflow.of(code.get(), parameters);
       Thread.currentThread().setContextClassLoader(dataflow.definedBy().getClassLoader());
       for (Sample sample : samples) {
-        records += singly(sample.causes).size();
         outside.supply(sample.answers::get);
         addUp(sample, outside);
         if (withKeys) {

@@ -5,6 +5,7 @@ import dev.reprise.api.internal.Scripted;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
+import dev.reprise.effects.code.Reloaded;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.PipelineCode;
@@ -79,6 +80,10 @@ public final class StateMeaningCheck {
     boolean take(List<DryRun.Sample> some) throws IOException;
   }
 
+  private interface Following {
+    @Nullable OriginChanges changes() throws IOException;
+  }
+
   private final Code was;
   private final Code is;
   private final Samples samples;
@@ -91,8 +96,8 @@ public final class StateMeaningCheck {
 
   private boolean mendsTotals;
 
-  /** The two jars, which a test does not have. */
-  private List<OriginChanges.Program> programs = List.of();
+  /** Null if the code can't be looked into, as that of a test may not. */
+  private @Nullable Following following;
 
   private @Nullable OriginChanges origins;
   private final Set<String> kept;
@@ -102,8 +107,6 @@ public final class StateMeaningCheck {
 
   /** By operator, why something that its state depends on could not be compared. */
   private final Map<String, Set<String>> doubts = new TreeMap<>();
-
-  private final Map<String, Long> recordsTried = new TreeMap<>();
 
   /**
    * {@link UpgradeCheck} must have found no fault.
@@ -149,10 +152,23 @@ public final class StateMeaningCheck {
 
   /** Has it follow the code in these jars, and not rest on samples alone. */
   public StateMeaningCheck following(Path oldJar, Path newJar) {
-    programs =
-        List.of(
-            new OriginChanges.Program(oldJar, was.parameters),
-            new OriginChanges.Program(newJar, is.parameters));
+    following =
+        () ->
+            OriginChanges.between(
+                new OriginChanges.Program(oldJar, was.parameters),
+                new OriginChanges.Program(newJar, is.parameters));
+    return this;
+  }
+
+  /** The same for a test, if its definitions can be copied and the copies work. */
+  public StateMeaningCheck followingCopies() {
+    if (scripts == null && !atRisk.isEmpty()) {
+      PipelineDefinition old = Reloaded.toInspect(was.definition.get());
+      PipelineDefinition now = Reloaded.toInspect(is.definition.get());
+      OriginChanges changes =
+          old == null || now == null ? null : OriginChanges.between(old, now, is.parameters);
+      following = changes == null ? null : () -> changes;
+    }
     return this;
   }
 
@@ -170,14 +186,6 @@ public final class StateMeaningCheck {
   /** As {@link #refusal}, but state that could not be compared is a reason too. */
   public @Nullable String refusalUnlessTried() throws IOException {
     return refusal(true);
-  }
-
-  /**
-   * By operator, how many of its records both versions were given, where the code did not settle
-   * the question. It follows a refusal's call.
-   */
-  public Map<String, Long> recordsTried() {
-    return recordsTried;
   }
 
   private @Nullable String refusal(boolean doubtsCount) throws IOException {
@@ -219,7 +227,7 @@ public final class StateMeaningCheck {
     } catch (RuntimeException | LinkageError e) {
       atRisk.forEach(it -> note(doubts, it, "its old code can't be defined: " + e.getMessage()));
     }
-    origins = programs.isEmpty() ? null : OriginChanges.between(programs.get(0), programs.get(1));
+    origins = following == null ? null : following.changes();
     for (Plan.Operator operator : was.plan.operators()) {
       String name = operator.name();
       if (old != null && atRisk.contains(name)) {
@@ -229,7 +237,7 @@ public final class StateMeaningCheck {
         compareOnRecords(name, old);
       }
     }
-    for (String name : programs.isEmpty() ? Set.<String>of() : new TreeSet<>(atRisk)) {
+    for (String name : following == null ? Set.<String>of() : new TreeSet<>(atRisk)) {
       String named = withItsHotKeys(name);
       if (!kept.contains(named) && !reasons.containsKey(named) && !doubts.containsKey(named)) {
         doubtsOfCode(name).forEach(it -> note(doubts, named, it));
@@ -240,28 +248,27 @@ public final class StateMeaningCheck {
   /** What may have changed for records that no sample has. */
   private List<String> doubtsOfCode(String name) {
     if (origins == null) {
-      return mendsTotals ? List.of() : List.of("the code before it could not be followed");
+      return List.of("the code before it could not be followed");
     }
     List<String> found = new ArrayList<>();
-    if (origins.mayChangeKeysOf(name) && !(mendsTotals && samplesShowKeysOf(name, origins))) {
+    if (origins.mayChangeKeysOf(name)) {
       found.add("the code that its keys come from is different");
     }
-    if (!mendsTotals) {
-      origins
-          .changedFoldsOf(name)
-          .forEach(it -> found.add("the code of its %s is different".formatted(it)));
-    }
+    changedFoldsOf(name, origins)
+        .forEach(it -> found.add("the code of its %s is different".formatted(it)));
+    origins
+        .changedConvertersOf(name)
+        .forEach(it -> found.add("the code of its converter %s is different".formatted(it)));
     return found;
   }
 
-  /**
-   * A trial goes by samples where they can show a change. They have no table, and have been through
-   * the old code before their operator.
-   */
-  private boolean samplesShowKeysOf(String name, OriginChanges code) {
-    return feeders(is.plan, name).stream()
-        .filter(it -> DryRun.spreadWindow(changed, it) == null)
-        .allMatch(it -> changed.stage(it).tables().isEmpty() && code.keepsAllBefore(it));
+  /** A fix may change a total, but never an order. */
+  private Set<String> changedFoldsOf(String name, OriginChanges code) {
+    Set<String> names = new TreeSet<>(code.changedFoldsOf(name));
+    if (mendsTotals) {
+      names.retainAll(changed.stage(name).state().placings().keySet());
+    }
+    return names;
   }
 
   /** Whether the code shows that every record keeps its key and its side. */
@@ -269,14 +276,12 @@ public final class StateMeaningCheck {
     return origins != null
         && !origins.mayChangeKeysOf(name)
         && (origins.keepsAllBefore(name)
-            || (origins.keepsOnlyKeyOf(name) && !DryRun.holdsSides(changed.stage(name).logic())));
+            || (origins.hasAsManyKeys(name) && !DryRun.holdsSides(changed.stage(name).logic())));
   }
 
   /** Whether the code shows that its totals and orders give what they gave. */
-  private boolean keepsFoldsOf(String name, boolean addsToFields) {
-    return origins != null
-        && origins.changedFoldsOf(name).isEmpty()
-        && (!addsToFields || origins.keepsFunctionsOf(name));
+  private boolean keepsFoldsOf(String name) {
+    return origins != null && origins.changedFoldsOf(name).isEmpty();
   }
 
   private void compareDescriptions(String name, Dataflow old) {
@@ -317,7 +322,7 @@ public final class StateMeaningCheck {
     }
     boolean fields = !mendsTotals && !FieldTotals.keptBy(changed.stage(name).logic()).isEmpty();
     List<String> unsure = fed.stream().filter(it -> !keepsKeysOf(it)).toList();
-    boolean sureOfOwn = own.isEmpty() || keepsFoldsOf(name, fields);
+    boolean sureOfOwn = own.isEmpty() || keepsFoldsOf(name);
     Comparison trial;
     // A refused call spoils its classes, and must not count against another operator.
     try (PipelineCode before = was.confinedAgain();
@@ -407,9 +412,6 @@ public final class StateMeaningCheck {
       try {
         DryRun before = DryRun.of("the old code", oldCode, some, keys || fields, null);
         DryRun after = DryRun.of("the new code", newCode, some, keys || fields, before);
-        if (!settled) {
-          recordsTried.merge(name, after.records, Long::sum);
-        }
         before.keys.keySet().stream()
             .filter(after.keys::containsKey)
             .forEach(it -> reached.add(it.consumer()));

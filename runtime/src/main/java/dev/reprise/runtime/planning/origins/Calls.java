@@ -35,7 +35,7 @@ final class Calls {
   private static final int DEEPEST = 12;
   private static final int MOST_STEPS = 200_000;
 
-  private final CodeDigest.Version version;
+  private final Inspected version;
   private final Bytecode code;
   private final Set<String> written;
 
@@ -48,9 +48,9 @@ final class Calls {
   /**
    * @param written the fields that the function, or any before it, may set in an existing object
    */
-  Calls(CodeDigest.Version version, Set<String> written) {
+  Calls(Inspected version, Set<String> written) {
     this.version = version;
-    this.code = version.code();
+    this.code = version.code;
     this.written = new HashSet<>(written);
   }
 

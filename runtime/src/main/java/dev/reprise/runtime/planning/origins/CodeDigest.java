@@ -19,6 +19,8 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
@@ -49,6 +51,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,21 +60,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A digest of some functions: the values that they hold, and all the jar's code that they can
  * reach. It leaves out lines and the names of lambdas. An object of the JDK that it can't look into
- * counts by its class and the pipeline's parameters.
+ * counts by the code that defined the pipeline, since that made it.
  */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class CodeDigest {
-  /**
-   * One version of a pipeline.
-   *
-   * @param home the start of its own classes' names, whose static fields {@code define} may fill
-   * @param loaded the classes that {@code define} has loaded. Production may never run the
-   *     initializer of any other
-   * @param resources a digest of the jar's files other than classes
-   */
-  record Version(
-      Bytecode code, String home, Set<String> loaded, String parameters, String resources) {}
-
   private static final int PLAIN_LEVELS = 4;
   private static final Pattern CHANCE =
       Pattern.compile("nanoTime|currentTimeMillis|now|random(UUID)?|next(Int|Long|Double)");
@@ -80,7 +72,7 @@ final class CodeDigest {
   /** The names of the fields that the code may set outside a constructor. */
   final Set<String> written = new HashSet<>();
 
-  private final Version version;
+  private final Inspected version;
   private final Bytecode code;
   private final MessageDigest digest = sha256();
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
@@ -92,9 +84,32 @@ final class CodeDigest {
 
   private final Set<String> called = new HashSet<>();
 
-  CodeDigest(Version version) {
+  /** The static fields that the code uses, each after its class's name and a dot. */
+  private final Set<String> statics = new HashSet<>();
+
+  /** Whether it leaves out what is only handed to Reprise, which does not run in a definition. */
+  private boolean defining;
+
+  CodeDigest(Inspected version) {
     this.version = version;
     this.code = version.code;
+  }
+
+  static Inspected.Defining ofDefinition(Inspected version) {
+    var all = new CodeDigest(version);
+    all.defining = true;
+    all.write(version.parameters);
+    all.meet(version.definition);
+    Bytecode.lineage(version.definition).stream()
+        .flatMap(it -> version.code.methodsOf(it).stream())
+        .filter(it -> it.name.equals("define"))
+        .forEach(all::method);
+    return new Inspected.Defining(all.finish(), all.statics);
+  }
+
+  /** Stands for what the definition may have put in an object that can't be looked into. */
+  private void addDefinition() {
+    write(defining ? "" : version.defining().digest());
   }
 
   static MessageDigest sha256() {
@@ -216,9 +231,16 @@ final class CodeDigest {
       value(it.reversed()); // The reverse of a reversed one is the original.
     } else if (value instanceof Pattern it) {
       write(it.flags() + " " + it);
+    } else if (value instanceof AtomicReference<?> it) {
+      value(it.get());
     } else if (!addElements(value) && type != Object.class) {
       String text = value.toString();
-      write(IDENTITY.matcher(text).find() ? version.parameters : text);
+      boolean byIdentity = IDENTITY.matcher(text).find();
+      write(byIdentity ? "" : text);
+      // A value such as a URI says all in its text, where a formatter leaves out its zone.
+      if (byIdentity || !(value instanceof Comparable || value instanceof Number)) {
+        addDefinition();
+      }
     }
   }
 
@@ -333,16 +355,45 @@ final class CodeDigest {
 
   CodeDigest method(Method method) {
     write(
-        code.isInJar(method.owner)
+        code.isInJar(method.owner) && !(defining && isOfLibrary(method.owner))
             ? number(method, reached)
             : method.owner.getName() + method.signature());
     return this;
   }
 
+  private boolean isOfLibrary(Class<?> type) {
+    return type.getName().startsWith("dev.reprise.") && !type.getName().startsWith(version.home);
+  }
+
+  /** Whether what an instruction pushes goes straight into a call of Reprise. */
+  private static boolean isHandedOver(List<Instruction> code, int place) {
+    for (Instruction each : code.subList(place + 1, code.size())) {
+      if (each instanceof InvokeInstruction call) {
+        if (!call.name().equalsString("requireNonNull")) { // Of a method reference's receiver.
+          return call.owner().asInternalName().matches("dev/reprise/(api|flink)/.*");
+        }
+      } else if (each instanceof StoreInstruction
+          || each instanceof ReturnInstruction
+          || each.opcode().name().startsWith("PUT")) {
+        break;
+      }
+    }
+    return false;
+  }
+
   private void addCode(Method method) {
-    for (Instruction each : method.code()) {
+    List<Instruction> all = method.code();
+    int next = 0;
+    for (Instruction each : all) {
+      int place = next++;
       write(each instanceof ConstantInstruction ? "constant" : each.opcode());
       switch (each) {
+        case InvokeDynamicInstruction it
+            when defining && Bytecode.targetOf(it) != null && isHandedOver(all, place) -> {}
+        case ConstantInstruction it
+            when defining
+                && it.constantValue() instanceof ClassDesc
+                && isHandedOver(all, place) -> {}
         case ConstantInstruction it when it.constantValue() instanceof ClassDesc type ->
             meet(Bytecode.load(method.owner, type));
         case ConstantInstruction it -> write(it.typeKind() + " " + it.constantValue());
@@ -424,6 +475,9 @@ final class CodeDigest {
   private void addField(Method user, FieldInstruction field) {
     String name = field.name().stringValue();
     Class<?> owner = Bytecode.load(user.owner, field.owner().asSymbol());
+    if (defining && owner != null && !user.name.equals(ConstantDescs.CLASS_INIT_NAME)) {
+      statics.add(owner.getName() + "." + name);
+    }
     if (field.opcode() == Opcode.GETSTATIC && owner != null) {
       staticField(owner, name, field.typeSymbol());
     } else {
@@ -461,6 +515,9 @@ final class CodeDigest {
     }
     if (isOwn && !known && (mayBeFilled || !isFinal(owner, name))) {
       write(version.parameters);
+      if (!defining && version.defining().statics().contains(owner.getName() + "." + name)) {
+        addDefinition();
+      }
     }
     return this;
   }

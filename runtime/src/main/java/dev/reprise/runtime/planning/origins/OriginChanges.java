@@ -2,10 +2,12 @@ package dev.reprise.runtime.planning.origins;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.PipelineDefinition;
 import dev.reprise.effects.code.RedirectingLoader;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.planning.origins.Origins.Past;
+import dev.reprise.runtime.planning.origins.Origins.Ways;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -15,9 +17,11 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -38,7 +42,8 @@ public final class OriginChanges {
       Set<ValueOrigin> keys,
       List<Set<ValueOrigin>> keysByEdge,
       Past past,
-      String function,
+      Map<String, Ways> ways,
+      Map<String, String> converters,
       Map<String, List<ValueOrigin>> folds) {}
 
   private final Map<String, Summary> was;
@@ -59,26 +64,34 @@ public final class OriginChanges {
     return before == null || after == null ? null : new OriginChanges(before, after);
   }
 
+  /**
+   * The same for definitions whose classes a {@link RedirectingLoader} has loaded for inspection.
+   * Their resources count as equal.
+   */
+  public static @Nullable OriginChanges between(
+      PipelineDefinition was, PipelineDefinition is, Map<String, String> parameters) {
+    Map<String, Summary> before = summariesOf(() -> was, parameters, "");
+    Map<String, Summary> after = before == null ? null : summariesOf(() -> is, parameters, "");
+    return before == null || after == null ? null : new OriginChanges(before, after);
+  }
+
   private static @Nullable Map<String, Summary> summariesOf(Program program) throws IOException {
     try (PipelineCode code = PipelineCode.confinedToInspect(program.jar)) {
-      Dataflow dataflow = Dataflow.of(code.get(), program.parameters);
-      if (code.refused() != null) {
+      return summariesOf(code, program.parameters, resourcesOf(program.jar));
+    }
+  }
+
+  private static @Nullable Map<String, Summary> summariesOf(
+      Supplier<PipelineDefinition> code, Map<String, String> parameters, String resources) {
+    try {
+      Dataflow dataflow = Dataflow.of(code.get(), parameters);
+      if (code instanceof PipelineCode confined && confined.refused() != null) {
         return null;
       }
-      Map<String, String> own = new TreeMap<>(program.parameters);
+      Map<String, String> own = new TreeMap<>(parameters);
       own.keySet().removeIf(it -> it.startsWith("reprise."));
       var origins =
-          new Origins(
-              new CodeDigest.Version(
-                  new Bytecode(dataflow.definedBy().getClassLoader()),
-                  // A sibling package, such as com.example.config, is the pipeline's own too.
-                  dataflow.definedBy().getPackageName().replaceFirst("^(\\w+\\.\\w+)\\..*", "$1"),
-                  dataflow.definedBy().getClassLoader() instanceof RedirectingLoader loader
-                      ? loader.inspectedClasses()
-                      : Set.of(),
-                  own.toString(),
-                  resourcesOf(program.jar)),
-              dataflow);
+          new Origins(new Inspected(dataflow.definedBy(), own.toString(), resources), dataflow);
       Map<String, Summary> all = new TreeMap<>();
       for (var stage : dataflow.stages()) {
         String name = stage.name();
@@ -88,12 +101,13 @@ public final class OriginChanges {
                 origins.at(name).keys,
                 origins.at(name).keysByEdge,
                 Past.of(origins.at(name).pasts),
-                origins.functionOf(name),
+                origins.at(name).ways,
+                origins.convertersOf(name),
                 origins.foldsOf(name)));
       }
       return all;
     } catch (RuntimeException | Error e) {
-      LOG.debug("The code of {} could not be followed", program.jar, e);
+      LOG.debug("The code could not be followed", e);
       return null;
     }
   }
@@ -120,7 +134,17 @@ public final class OriginChanges {
       return false;
     }
     return !mayBeSame(before.keys, now.keys)
-        || (before.keysByEdge.size() == now.keysByEdge.size() && !areAllMatched(before, now));
+        || (before.keysByEdge.size() == now.keysByEdge.size() && !areAllMatched(before, now))
+        || before.ways.entrySet().stream()
+            .anyMatch(it -> mayChooseOtherwise(it.getValue(), now.ways.get(it.getKey())));
+  }
+
+  /** A way may be added or dropped, but a change on one may send a record down another. */
+  private static boolean mayChooseOtherwise(Ways was, @Nullable Ways is) {
+    return is != null
+        && (was.keys().size() > 1 || is.keys().size() > 1)
+        && !was.routes().containsAll(is.routes())
+        && !is.routes().containsAll(was.routes());
   }
 
   private static boolean areAllMatched(Summary some, Summary others) {
@@ -155,20 +179,22 @@ public final class OriginChanges {
         && before.past.routes().equals(now.past.routes());
   }
 
-  /** Whether there is one kind of key, as there was, so that no record can get another. */
-  public boolean keepsOnlyKeyOf(String operator) {
+  /** Whether no kind of key has come or gone, as one does whose function can only throw. */
+  public boolean hasAsManyKeys(String operator) {
     return was.get(operator) instanceof Summary before
         && is.get(operator) instanceof Summary now
-        && before.keys.size() == now.keys.size()
-        && now.keys.size() <= 1
-        && !mayChangeKeysOf(operator);
+        && before.keys.size() == now.keys.size();
   }
 
-  /** Whether the operator's function for records, and those for timers, are as they were. */
-  public boolean keepsFunctionsOf(String operator) {
-    return was.get(operator) instanceof Summary before
-        && is.get(operator) instanceof Summary now
-        && before.function.equals(now.function);
+  /** The names of the converters of the operator's state whose code is different. */
+  public Set<String> changedConvertersOf(String operator) {
+    Set<String> names = new TreeSet<>();
+    if (was.get(operator) instanceof Summary before && is.get(operator) instanceof Summary now) {
+      names.addAll(before.converters.keySet());
+      names.retainAll(now.converters.keySet());
+      names.removeIf(it -> Objects.equals(before.converters.get(it), now.converters.get(it)));
+    }
+    return names;
   }
 
   /** The names of the operator's totals and orders that may now give other results. */

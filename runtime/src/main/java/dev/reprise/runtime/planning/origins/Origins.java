@@ -70,17 +70,26 @@ final class Origins {
     final List<Set<ValueOrigin>> keysByEdge = new ArrayList<>();
     final Set<ValueOrigin> values = new LinkedHashSet<>();
     final List<Past> pasts = new ArrayList<>();
+
+    /** By input, the keys that its records can get, and the routes by which they do. */
+    final Map<String, Ways> ways = new TreeMap<>();
   }
+
+  /** If there are several keys, then any code on the routes may choose among them. */
+  record Ways(Set<ValueOrigin> keys, Set<String> routes) {}
 
   private record Point(Past past, Set<ValueOrigin> records) {}
 
-  private final CodeDigest.Version version;
+  private final Inspected version;
   private final Dataflow dataflow;
   private final Plan plan;
   private final Map<String, Arrivals> arrivals = new HashMap<>();
   private final Map<String, Past> tables = new HashMap<>();
 
-  Origins(CodeDigest.Version version, Dataflow dataflow) {
+  /** The inputs whose records each origin may stand for. */
+  private final Map<ValueOrigin, Set<String>> inputs = new HashMap<>();
+
+  Origins(Inspected version, Dataflow dataflow) {
     this.version = version;
     this.dataflow = dataflow;
     this.plan = dataflow.plan(1, Map.of());
@@ -91,11 +100,16 @@ final class Origins {
     return arrivals.computeIfAbsent(operator, _ -> new Arrivals());
   }
 
-  /** A digest of a keyed function, and of nothing before it. */
-  String functionOf(String operator) {
-    return dataflow.stage(operator).logic() instanceof Logic.Processed<?, ?, ?, ?> it
-        ? digestOf(it.onRecord(), it.onTimer(), it.onEnd()).finish()
-        : "";
+  /** By the names of their classes, digests of the converters of the operator's state. */
+  Map<String, String> convertersOf(String operator) {
+    Map<String, String> digests = new TreeMap<>();
+    for (Object each : dataflow.stage(operator).state().converters()) {
+      digests.merge(
+          each.getClass().getSimpleName(),
+          digestOf(each).finish(),
+          (one, other) -> one.contains(other) ? one : one + other);
+    }
+    return digests;
   }
 
   /**
@@ -165,10 +179,31 @@ final class Origins {
       Past past, Object function, Class<?> kind, Set<ValueOrigin> firsts, ValueOrigin... others) {
     Set<ValueOrigin> results = new LinkedHashSet<>();
     for (ValueOrigin first : firsts) {
-      results.addAll(
-          apply(past, function, kind, Stream.concat(Stream.of(first), Stream.of(others)).toList()));
+      List<ValueOrigin> arguments = Stream.concat(Stream.of(first), Stream.of(others)).toList();
+      apply(past, function, kind, arguments).forEach(it -> results.add(from(arguments, it)));
     }
-    return results.size() > MOST_KINDS ? Set.of(new Named(past.code)) : results;
+    return results.size() > MOST_KINDS ? Set.of(from(results, new Named(past.code))) : results;
+  }
+
+  /**
+   * Notes that a result stands for the records of the same inputs as its causes, and returns it.
+   */
+  private ValueOrigin from(Collection<ValueOrigin> causes, ValueOrigin result) {
+    inputsOf(result).addAll(causes.stream().flatMap(it -> inputsOf(it).stream()).toList());
+    return result;
+  }
+
+  private Set<String> inputsOf(ValueOrigin origin) {
+    return origin instanceof ValueOrigin.Mark
+        ? new HashSet<>()
+        : inputs.computeIfAbsent(origin, _ -> new HashSet<>());
+  }
+
+  /** Records that count as those of an input with this name. */
+  private Set<ValueOrigin> recordsOf(String input, String origin) {
+    var records = new Named(origin);
+    inputsOf(records).add(input);
+    return Set.of(records);
   }
 
   private void follow(Plan.Operator operator) {
@@ -184,14 +219,17 @@ final class Origins {
     } else if (operator.ports().stream().anyMatch(it -> !it.sink())) {
       follow(operator, stage.steps(), resultsOf(operator, stage.logic(), before));
       for (List<FusedStep> late : stage.lateSteps()) {
-        follow(operator, late, new Point(before, Set.of(new Named(before.code + " late"))));
+        follow(
+            operator,
+            late,
+            new Point(before, recordsOf(stage.name() + " late", before.code + " late")));
       }
       if (stage.logic() instanceof Logic.Source<?> source && source.deadLetters() != null) {
         Past past = then(before, stage.name());
         follow(
             operator,
             source.deadLetters().steps(),
-            new Point(past, Set.of(new Named(past.code + " dead"))));
+            new Point(past, recordsOf(stage.name() + " dead", past.code + " dead")));
       }
     }
   }
@@ -205,7 +243,7 @@ final class Origins {
             then(before, operator.name(), placeless(it.format()), byPlace ? it.inputType() : null);
         yield new Point(
             then(read, it.eventTime() == null ? null : it.eventTime().timeMillis()),
-            Set.of(new Named(read.code)));
+            recordsOf(operator.name(), read.code));
       }
       case Logic.Processed<?, ?, ?, ?> it -> {
         Past past = then(before, it.onRecord(), it.onTimer(), it.onEnd(), it.fields());
@@ -233,6 +271,7 @@ final class Origins {
           all.addAll(
               applyToEach(past, it.result(), JoinedFlow.Result.class, lefts, right, UNKNOWN));
         }
+        all.forEach(result -> from(given.values, result));
         yield new Point(past, all);
       }
       case BroadcastTable<?, ?, ?> _ -> new Point(before, Set.of());
@@ -315,7 +354,13 @@ final class Origins {
     for (ValueOrigin key : keys.records) {
       ValueOrigin whole =
           new Calls(version, keys.past.written).spelledOut(key, keying.keyType(), KEY_LEVELS);
-      own.add(ValueOrigin.settled(whole, keys.past.code + " key"));
+      ValueOrigin settled = from(List.of(key), ValueOrigin.settled(whole, keys.past.code + " key"));
+      own.add(settled);
+      for (String input : inputsOf(key)) {
+        Ways ways = to.ways.computeIfAbsent(input, _ -> new Ways(new HashSet<>(), new HashSet<>()));
+        ways.keys.add(settled);
+        ways.routes.add(keys.past.routes);
+      }
     }
     to.keys.addAll(own);
     to.keysByEdge.add(own);

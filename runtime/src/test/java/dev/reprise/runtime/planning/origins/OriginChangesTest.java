@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.fixtures.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,7 +130,6 @@ class OriginChangesTest {
   void aFixOfTheLastFunctionLeavesAllBeforeItAsItWas() throws IOException {
     OriginChanges changes = edited("s.orElse(0L) + 1", "\n\ns.orElse(0L) + 2");
     assertThat(OPERATORS).allMatch(changes::keepsAllBefore);
-    assertThat(List.of("track", "leg")).map(changes::keepsFunctionsOf).containsExactly(true, false);
     assertThat(edited("it.cents() > 0", "true").keepsAllBefore("card")).isFalse();
   }
 
@@ -144,23 +142,64 @@ class OriginChangesTest {
         .containsExactly("aggregate 1");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CARDS.union(SHOPS) | CARDS.union(SHOPS).filter(it -> !it.isEmpty()) | true
+          sales.map(String.class, Sale::card) | CARDS.union(SHOPS) | true
+          CARDS.union(SHOPS) | sales.map(String.class, Sale::card) | true
+          CARDS | CARDS.union(SHOPS) | false
+          CARDS.union(SHOPS) | SHOPS | false
+          CARDS.union(OTHERS) | sales.map(String.class, Sale::card).union(OTHERS) | false
+          """)
+  void aConditionCountsIfItMayChooseBetweenTwoKeysOfOneInput(String was, String is, boolean doubted)
+      throws IOException {
+    assertThat(requireNonNull(OriginChanges.between(tagging(was), tagging(is))))
+        .matches(it -> it.mayChangeKeysOf("tag") == doubted);
+  }
+
+  private static OriginChanges.Program tagging(String flow) throws IOException {
+    String tags =
+        flow.replace("CARDS", "sales.filter(it -> it.cents() > 99).map(String.class, Sale::card)")
+            .replace("SHOPS", "sales.filter(it -> it.cents() <= 99).map(String.class, Sale::shop)")
+            .replace(
+                "OTHERS",
+                "p.read(\"more\", Sale.class).eventTime(Sale::cents,"
+                    + " Duration.ZERO).map(String.class, Sale::shop)");
+    return new OriginChanges.Program(
+        jarOf(
+            PROGRAM.replace("sales.keyBy(it -> it.tags().getFirst())", tags + ".keyBy(it -> it)")),
+        Map.of());
+  }
+
   @Test
-  void aConditionThatChoosesBetweenTwoKeysIsOnlySampled() throws IOException {
-    String both =
-        PROGRAM.replace(
-            "sales.keyBy(it -> it.tags().getFirst())",
-            """
-            sales.filter(it -> it.cents() > 99).map(String.class, Sale::card)
-                .union(sales.filter(it -> it.cents() <= 99).map(String.class, Sale::shop))
-                .keyBy(it -> it)\
-            """);
-    OriginChanges changes =
-        requireNonNull(
-            OriginChanges.between(
-                new OriginChanges.Program(jarOf(both), Map.of()),
-                new OriginChanges.Program(jarOf(both.replace(" 99", " 999")), Map.of())));
-    assertThat(changes.keepsAllBefore("tag") || changes.keepsOnlyKeyOf("tag")).isFalse();
-    KnownBug.breaks(() -> assertThat(changes.mayChangeKeysOf("tag")).isTrue());
+  void aConverterOfStateCountsByItsCode() throws IOException {
+    String program =
+        """
+        import dev.reprise.api.*;
+        import java.time.Duration;
+        public class Job implements PipelineDefinition {
+          public static class Ticks implements Converter<Duration, Long> {
+            public Long toStored(Duration time) { return time.toSeconds(); }
+            public Duration fromStored(Long ticks) { return Duration.ofSeconds(ticks); }
+          }
+          public record Waited(@StoredAs(Ticks.class) Duration time) {}
+          public void define(Pipeline p) {
+            p.read("in", String.class).untimed().keyBy(it -> it)
+                .process("wait", Waited.class, Long.class, (it, s, out) -> s.set(new Waited(Duration.ofDays(1))));
+          }
+        }
+        """;
+    var first = new OriginChanges.Program(jarOf(program), Map.of());
+    var fixed = new OriginChanges.Program(jarOf(program.replace("Days", "Hours")), Map.of());
+    var finer = new OriginChanges.Program(jarOf(program.replace("Seconds", "Millis")), Map.of());
+
+    assertThat(requireNonNull(OriginChanges.between(first, fixed)).changedConvertersOf("wait"))
+        .isEmpty();
+    assertThat(requireNonNull(OriginChanges.between(first, finer)).changedConvertersOf("wait"))
+        .containsExactly("Ticks");
   }
 
   /** Each flow is keyed for one operator. A fix of that operator must cast no doubt on the key. */
@@ -187,6 +226,14 @@ class OriginChangesTest {
           sales.keyBy(it -> it.cents() > Rare.size ? it.card() : "") | ? it.card() | ? it.shop()
           sales.keyBy(it -> order.compare(it, it) > 0 ? "" : it.card()) | comparing(Sale::shop) | comparing(Sale::card)
           sales.map(String.class, Sale::card).union(sales.map(String.class, Sale::shop)).union(sales.map(String.class, it -> it.card())).keyBy(it -> it) | it.card() | it.shop()
+          sales.filter(it -> it.cents() > 99).keyBy(Sale::card).connect(sales.filter(it -> it.cents() <= 99).keyBy(Sale::shop)) | 99 | 999
+          sales.map(Owner.class, it -> it.cents() > 99 ? new Card(it.card()) : new Shop(it.shop())).keyBy(Owner.class, it -> it) | 99 | 999
+          sales.keyBy(it -> days.format(new Date(it.cents()))) | "yyyy-MM" | "yyyy-ww"
+          sales.keyBy(it -> days.format(new Date(it.cents()))) | "Etc/UTC" | "Asia/Tokyo"
+          sales.keyBy(it -> hours.format(java.time.Instant.ofEpochMilli(it.cents()))) | ofHours(1) | ofHours(2)
+          sales.keyBy(it -> Formats.NUMBERS.format(it.cents())) | Digits(3) | Digits(4)
+          sales.keyBy(it -> nulls.compare(it, it) > 0 ? "" : it.card()) | it.cents() / 7 | it.cents() / 8
+          sales.keyBy(it -> current.get() + it.card()) | "held" | "kept"
           sales.keyBy(Owner.class, it -> new Card(it.card())) | new Card( | new Shop(
           """)
   void onlyAChangeOfTheKeyCastsDoubt(String flow, String was, String is) throws IOException {
@@ -200,6 +247,7 @@ class OriginChangesTest {
           static final String LABEL = String.valueOf("seen");
           static final Map<String, String> ALIASES = new HashMap<>();
           static long buckets;
+          static class Formats { static final java.text.NumberFormat NUMBERS = new java.text.DecimalFormat(); }
           static final Settings SETTINGS = new Settings();
           record Rule(String id) {}
           static final List<Rule> RULES = new ArrayList<>();
@@ -219,6 +267,12 @@ class OriginChangesTest {
             RULES.add(new Rule("rule"));
             var order = Comparator.comparing(Sale::shop).reversed();
             ALIASES.put("a", "first");
+            var days = new java.text.SimpleDateFormat("yyyy-MM");
+            days.setTimeZone(TimeZone.getTimeZone("Etc/UTC"));
+            var hours = java.time.format.DateTimeFormatter.ofPattern("dd HH").withZone(java.time.ZoneOffset.ofHours(1));
+            Formats.NUMBERS.setMaximumIntegerDigits(3);
+            var nulls = Comparator.nullsFirst(Comparator.<Sale>comparingLong(it -> it.cents() / 7));
+            var current = new java.util.concurrent.atomic.AtomicReference<>(new Rule("held"));
             var lock = new java.util.concurrent.locks.ReentrantLock();
             Map<Kind, String> names = new HashMap<>();
             for (Kind each : Kind.values()) names.put(each, "kind " + each.name());
@@ -230,9 +284,15 @@ class OriginChangesTest {
             .replace("FLOW", flow);
     var first = new OriginChanges.Program(jarOf(program), Map.of());
     var fixed = new OriginChanges.Program(jarOf(program.replace("seen", "count")), Map.of());
+    var rewritten =
+        new OriginChanges.Program(
+            jarOf(program.replace("out.emit(LABEL)", "{ s.set(1L); out.emit(LABEL + it); }")),
+            Map.of());
     var rekeyed = new OriginChanges.Program(jarOf(program.replace(was, is)), Map.of());
 
     assertThat(requireNonNull(OriginChanges.between(first, fixed)).mayChangeKeysOf("count"))
+        .isFalse();
+    assertThat(requireNonNull(OriginChanges.between(first, rewritten)).mayChangeKeysOf("count"))
         .isFalse();
     assertThat(requireNonNull(OriginChanges.between(first, rekeyed)).mayChangeKeysOf("count"))
         .isTrue();
