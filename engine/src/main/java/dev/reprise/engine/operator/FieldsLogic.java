@@ -177,7 +177,7 @@ public final class FieldsLogic<K, T, S, R>
     load(false);
     if (waiting == null) {
       process.onRecord().handle(inputCodec.read(row), this, out);
-      changedEntries.store();
+      changedEntries.store(value);
     } else {
       waiting.add(inputCodec.read(row), slot, outbox);
     }
@@ -236,7 +236,7 @@ public final class FieldsLogic<K, T, S, R>
       clockTimers.ring(false);
     }
     process.onRecord().handle(record, this, out);
-    changedEntries.store();
+    changedEntries.store(value);
   }
 
   private void fire(long now) {
@@ -298,7 +298,7 @@ public final class FieldsLogic<K, T, S, R>
   private void callOnTimer() {
     long before = timersSet();
     process.onTimer().handle(keyCodec.read(slot.key()), this, out);
-    changedEntries.store();
+    changedEntries.store(value);
     if (timersSet() != before && timerChain.reaches(firstDue())) {
       timerChain.link();
     }

@@ -2,6 +2,7 @@ package dev.reprise.junit.operators;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.KeyState;
 import dev.reprise.api.ListState;
@@ -9,6 +10,7 @@ import dev.reprise.api.MapState;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
+import dev.reprise.fixtures.KnownBug;
 import dev.reprise.junit.TestPipeline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,6 +118,61 @@ class ChangedEntriesTest {
   }
 
   @Test
+  void aChangeThatNoStateKeepsStopsTheEvent() {
+    Consumer<KeyState<Tally>> put =
+        state -> {
+          var tally = new Tally();
+          state.get(MAP).put(1, tally);
+          tally.count++;
+        };
+    Consumer<KeyState<Tally>> addedBesideAValue =
+        state -> {
+          var tally = new Tally();
+          state.set(new Tally());
+          state.get(LIST).add(tally);
+          tally.count++;
+        };
+    assertThatThrownBy(() -> after(List.of(put))).hasMessageContaining("'map' had stored a copy");
+    assertThatThrownBy(() -> after(List.of(addedBesideAValue))).hasMessageContaining("'list'");
+    assertThat(after(List.of(put.andThen(state -> state.get(MAP).remove(1)))))
+        .isEqualTo("[] [] []");
+  }
+
+  @Test
+  void soDoesOneToAnObjectThatALongLoopHasLetGo() {
+    int many = 300_000;
+    List<Tally> all = new ArrayList<>();
+    Consumer<KeyState<Tally>> fill =
+        state -> IntStream.range(0, many).forEach(it -> state.get(SORTED).put(it, new Tally()));
+    Consumer<KeyState<Tally>> raise =
+        state -> {
+          all.clear();
+          state.get(SORTED).forEach(it -> all.add(it.getValue()));
+          all.get(many / 2).count++;
+        };
+    Consumer<KeyState<Tally>> putBack = state -> state.get(SORTED).put(many / 2, all.get(many / 2));
+
+    assertThatThrownBy(() -> after(List.of(fill, raise))).hasMessageContaining("'sorted'");
+    assertThat(after(List.of(fill, raise.andThen(putBack)))).containsOnlyOnce("1");
+  }
+
+  @Test
+  void butNotIfTheCollectorHasTakenThatObject() {
+    int many = 600_000;
+    Consumer<KeyState<Tally>> fill =
+        state -> IntStream.range(0, many).forEach(_ -> state.get(LIST).add(new Tally()));
+    Consumer<KeyState<Tally>> raise =
+        state -> {
+          List<Tally> all = new ArrayList<>();
+          state.get(LIST).forEach(all::add);
+          all.get(many / 2).count++;
+          all.clear();
+          System.gc();
+        };
+    KnownBug.breaks(() -> assertThatThrownBy(() -> after(List.of(fill, raise))));
+  }
+
+  @Test
   void aTimersChangeProlongsLifeAndAReadingDoesNot() {
     PipelineDefinition code =
         pipeline ->
@@ -173,6 +230,32 @@ class ChangedEntriesTest {
                 .writeTo("out");
     try (var test = TestPipeline.of(() -> code)) {
       assertThat(test.send("in", 1, 1, 1).lines("out")).containsExactly("10", "20", "30");
+    }
+  }
+
+  @Test
+  void aLaterStepMayChangeARecordThatWasAdded() {
+    PipelineDefinition code =
+        pipeline ->
+            pipeline
+                .read("in", Tally.class)
+                .untimed()
+                .keyBy(_ -> "key")
+                .keeping(LIST)
+                .process(
+                    "op",
+                    Long.class,
+                    Tally.class,
+                    (tally, state, out) -> {
+                      state.get(LIST).forEach(it -> tally.count += it.count);
+                      state.get(LIST).add(tally);
+                      out.emit(tally);
+                    })
+                .map(Long.class, it -> it.count *= 10)
+                .writeTo("out");
+    try (var test = TestPipeline.of(() -> code)) {
+      assertThat(test.sendLines("in", "{\"count\":1}\n".repeat(3)).lines("out"))
+          .containsExactly("10", "20", "40");
     }
   }
 

@@ -32,12 +32,12 @@ sealed class EntryValues<V> permits TrackedValues {
   }
 
   /** Is told of each value that has been written. */
-  void written(ByteWriter key, V value) {}
+  void written(ByteWriter key, V value, ByteWriter bytes) {}
 
   final void put(ByteWriter key, V value) {
     ByteWriter bytes = codec.encode(value);
     tree.put(key, time.getAsLong(), bytes.array(), 0, bytes.size());
-    written(key, value);
+    written(key, value, bytes);
     bytes.release();
   }
 
@@ -46,7 +46,7 @@ sealed class EntryValues<V> permits TrackedValues {
     ByteWriter bytes = codec.encode(value);
     key.clear();
     tree.append(key, PartTree.NOTHING, time.getAsLong(), bytes.array(), 0, bytes.size());
-    written(key, value);
+    written(key, value, bytes);
     bytes.release();
   }
 

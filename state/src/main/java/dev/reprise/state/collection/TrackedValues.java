@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +66,13 @@ final class TrackedValues<V> extends EntryValues<V> {
   private int keysIndexed;
   private int objectsIndexed;
 
-  TrackedValues(PartTree tree, Codec<V> codec, LongSupplier time) {
+  final String name;
+  final Originals<V> originals;
+
+  TrackedValues(String name, PartTree tree, Codec<V> codec, LongSupplier time) {
     super(tree, codec, time);
+    this.name = name;
+    this.originals = new Originals<>(tree, this.codec);
   }
 
   @Override
@@ -108,9 +114,11 @@ final class TrackedValues<V> extends EntryValues<V> {
   }
 
   @Override
-  void written(ByteWriter key, V value) {
+  void written(ByteWriter key, V value, ByteWriter encoded) {
+    byte[] place = key.toArray();
+    originals.addWritten(place, value, encoded);
     if (!all.isEmpty()) {
-      Tracked replaced = at(key.toArray());
+      Tracked replaced = at(place);
       release(replaced);
       if (replaced == null || replaced.value != value) {
         release(of(value));
@@ -134,6 +142,7 @@ final class TrackedValues<V> extends EntryValues<V> {
       if (bytes > MOST_BYTES * 3 / 4) {
         List<Tracked> middle = all.subList(all.size() / 4, all.size() * 3 / 4);
         middle.forEach(this::storeIfChanged);
+        middle.forEach(it -> originals.addLetGo(it.key, it.value));
         middle.clear();
         count();
       }
@@ -202,7 +211,13 @@ final class TrackedValues<V> extends EntryValues<V> {
     encoded.release();
   }
 
+  /** Gives the objects that are their entries' own. */
+  void findOwn(Consumer<V> own) {
+    all.stream().filter(it -> !it.released).forEach(it -> own.accept(it.value));
+  }
+
   void forget() {
+    originals.forget();
     if (!all.isEmpty()) {
       all.clear();
       bytes = 0;

@@ -34,13 +34,16 @@ public final class Views {
     var views = new Views(tree, time);
     return switch (field) {
       case StateField.OfList<?> list ->
-          views.new ListView<>(changed.valuesOf(tree, list.elementType(), time));
+          views.new ListView<>(changed.valuesOf(field.name(), tree, list.elementType(), time));
       case StateField.OfMap<?, ?> map ->
           views
-          .new MapView<>(Codecs.of(map.keyType()), changed.valuesOf(tree, map.valueType(), time));
+          .new MapView<>(
+              Codecs.of(map.keyType()),
+              changed.valuesOf(field.name(), tree, map.valueType(), time));
       case StateField.OfSortedMap<?, ?> map ->
           new SortedMapView<>(
-              Codecs.of(map.keyType()), changed.valuesOf(tree, map.valueType(), time));
+              Codecs.of(map.keyType()),
+              changed.valuesOf(field.name(), tree, map.valueType(), time));
       case StateField.OfTotal<?, ?> total -> views.new TotalView<>(total);
       case StateField.OfTimers<?> timers -> new TimerSet<>(tree, Codecs.of(timers.idType()));
     };
