@@ -52,6 +52,4 @@ Each ended in a kept test. The benchmark itself, with S3's delays and 20,000 epo
 
 ## Left
 
-A fix may change the last operator and also an event upstream that the chain lacks. With no store, or over 100,000 events, nothing shows the second change. The result then says that it rests on production's input, and what to fetch.
-
 A test that is thinned approves, in its first step, what the fix gives for those few events. Only its second step has the line of a real run.

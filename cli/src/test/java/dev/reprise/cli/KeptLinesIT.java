@@ -14,10 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A kept line is that of a real run, or keep says that it is not. */
+/** A kept line is that of a real run. */
 class KeptLinesIT {
-  private static final String NOT_REAL = "a real run may give other values";
-
   @TempDir Path dir;
   private Shell shell;
   private final StringBuilder input = new StringBuilder();
@@ -42,7 +40,7 @@ class KeptLinesIT {
     pay(11, 49, true);
     shell.ok("fetch", "p", "--chain", run(), "-o", "p.bundle");
 
-    assertThat(keep("cards").exitedWith(0).out()).doesNotContain(NOT_REAL);
+    keep("cards").exitedWith(0);
     assertThat(dir.resolve("src/test/resources/incidents/it.approved.jsonl"))
         .content()
         .contains("{\"user\":\"ann\",\"cents\":168}");
@@ -75,7 +73,7 @@ class KeptLinesIT {
         shell.ok("find", "p", "--match=" + line, "--json").json().getFirst().get("id").asText();
     shell.ok("fetch", "p", "--chain", id, "-o", "p.bundle");
 
-    assertThat(keep("longer").exitedWith(0).out()).doesNotContain(NOT_REAL);
+    keep("longer").exitedWith(0);
     assertThat(dir.resolve("src/test/resources/incidents/it.approved.jsonl"))
         .content()
         .contains(line);
@@ -86,15 +84,20 @@ class KeptLinesIT {
         .formatted(1_767_225_600_000L + second * 1000L);
   }
 
-  @Test
-  void aTotalOfSomeEventsIsNotCalledARealOne() throws Exception {
-    for (int second = 0; second < 16; second++) {
+  @ParameterizedTest
+  @CsvSource({"16, 4160", "200, 54880"})
+  void aWholeTasksTestHasTheTotalOfAllItsEvents(int payments, int total) throws Exception {
+    for (int second = 0; second < payments; second++) {
       pay(second, second % 13 == 1 ? -20 : 300, false);
     }
     String epoch = run().split("\\.", -1)[3].substring(1);
     shell.ok("fetch", "p", "--operator=visit", "--task=0", "--epoch=1.." + epoch, "-o", "p.bundle");
 
-    assertThat(keep("refunds").exitedWith(0).out()).contains(NOT_REAL);
+    keep("refunds").exitedWith(0);
+    String name = payments > 64 ? "it.line.approved.jsonl" : "it.approved.jsonl";
+    assertThat(dir.resolve("src/test/resources/incidents/" + name))
+        .content()
+        .contains("{\"user\":\"ann\",\"cents\":%d}".formatted(total));
   }
 
   @Test

@@ -81,8 +81,13 @@ class UnsoundReplaysIT {
     String id = shell.ok("find", "p", "--match=z", "--json").json().getFirst().get("id").asText();
     shell.ok("fetch", "p", "--chain", id, "-o", "p.bundle");
 
+    Files.move(dir.resolve("old"), dir.resolve("gone"));
+
     script("fix.sql", "t", sum.formatted(" + 1"));
     assertRefused("production read t from");
+    Path elsewhere = Files.createDirectory(dir.resolve("laptop"));
+    Path fix = script("fix.sql", "./old/t", sum.formatted(" + 1"));
+    new Shell(elsewhere).run("replay", dir.resolve("p.bundle"), "--code=" + fix).exitedWith(1);
   }
 
   private void assertRefused(String... words) throws Exception {

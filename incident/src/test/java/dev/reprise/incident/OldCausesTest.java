@@ -126,8 +126,7 @@ class OldCausesTest {
   /** The fixes are before the last operator, so its lines need the store. */
   private static ChangeTally changes(Path chain, String fix) throws Exception {
     try (var scratch = new Scratch()) {
-      Path whole =
-          Replay.complete(chain, null, fixing(fix), false, run.wideChains(), scratch).bundle();
+      Path whole = Replay.complete(chain, null, fixing(fix), run.wideChains(), scratch).bundle();
       return EventChanges.list(whole, null, fixing(fix), _ -> {}, Progress.NONE);
     }
   }

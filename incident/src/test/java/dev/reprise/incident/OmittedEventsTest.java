@@ -141,20 +141,23 @@ class OmittedEventsTest {
   }
 
   @Test
-  void aDivergenceStandsWithoutTheStoreAndSaysWhatWasNotRun() {
-    assertThat(Replay.run(chain, null, new Answers().set(Map.of("step", "2")), null).toString())
+  void aFixOfTheLastOperatorAloneNeedsNoStore() {
+    var printed = new ByteArrayOutputStream();
+    assertThat(Replay.run(chain, null, new Answers().set(Map.of("step", "2")), printed).toString())
         .startsWith("diverged")
-        .contains("file and first and second", "--wide");
+        .doesNotContain("The chain lacks", "and input");
+    assertThat(printed.toString(StandardCharsets.UTF_8)).contains("\"digit 0\",\"total\":4");
   }
 
   /** A real run would count three zeros, and the chain alone gives two. */
-  @Test
-  void linesThatTheOtherEventsMayChangeAreNotPrinted() {
+  @ParameterizedTest
+  @ValueSource(strings = {"file", "first", "second"})
+  void oneThatAlsoChangesCodeBeforeItIsNotJudgedWithoutTheStore(String stage) {
     var printed = new ByteArrayOutputStream();
-    var fix = new Answers().set(Map.of("step", "2", "second", "7"));
+    var fix = new Answers().set(Map.of("step", "2", stage, "7"));
     String verdict = Replay.run(chain, null, fix, printed).toString();
     assertThat(printed.size()).isZero();
-    assertThat(verdict).startsWith("diverged").contains("lines of count were not printed");
+    assertThat(verdict).startsWith("cannot verify").contains("file and first and second", "--wide");
   }
 
   @Test

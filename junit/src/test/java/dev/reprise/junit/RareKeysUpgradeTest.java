@@ -63,6 +63,7 @@ class RareKeysUpgradeTest {
   }
 
   @Test
+  @SuppressWarnings("UnnecessaryMethodReference") // It makes a lambda of each definition.
   void aDefinitionThatCannotBeCopiedIsOnlyTriedOnRecords() {
     try (var test = TestPipeline.of(() -> new Counts()::define).send("visits", new Visit("ann"))) {
       test.run();

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +114,9 @@ public final class Comparability {
     }
     // What a function makes of its own state is the very thing that a fix may change.
     boolean described =
-        is.script() != null || before.operator(operator).kind() != Plan.Kind.PROCESS;
+        is.script() != null
+            || before.operator(operator).kind() != Plan.Kind.PROCESS
+            || Stream.of(was, is).anyMatch(it -> it.stage(operator).state().hasHostedWindows());
     List<String> changes = described ? changesOf(operator) : List.of();
     if (changes.isEmpty()) {
       return;

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Holds the inputs of an edited script to the places from which a bundle's records came. */
 public final class InputPlaces {
@@ -27,7 +28,8 @@ public final class InputPlaces {
   private InputPlaces() {}
 
   /**
-   * For each input of a script that leads to these operators, the URL in use and the script's own.
+   * For each input of a script that leads to these operators, the URL in use and the script's own,
+   * as it was stored and with its path as it was written.
    */
   public static Map<String, List<String>> of(Version version, Collection<String> operators) {
     Map<String, List<String>> urls = new TreeMap<>();
@@ -44,11 +46,33 @@ public final class InputPlaces {
                     || ChainParts.feeds(plan, plan.operator(input), operators))) {
               urls.put(
                   input,
-                  Stream.of(url, said.get(input)).filter(Objects::nonNull).distinct().toList());
+                  Stream.of(url, said.get(input), asWritten(file, input, said.get(input)))
+                      .filter(Objects::nonNull)
+                      .distinct()
+                      .toList());
             }
           });
     }
     return urls;
+  }
+
+  private static @Nullable String asWritten(CodeFile script, String input, @Nullable String url) {
+    String path = script.relative() == null ? null : script.relative().get(input);
+    return path == null || url == null
+        ? null
+        : new UrlParts(path, UrlParts.of(url).options()).toString();
+  }
+
+  /** By input, the places of these URLs that are relative paths. */
+  public static Map<String, String> relativeAmong(Map<String, String> urls) {
+    Map<String, String> paths = new TreeMap<>();
+    urls.forEach((input, url) -> paths.put(input, UrlParts.of(url).place()));
+    paths.values().removeIf(it -> !isRelative(it));
+    return paths;
+  }
+
+  private static boolean isRelative(String place) {
+    return !place.matches("(?s)/.*|[\\w+.-]+:.*|.*\\x00.*");
   }
 
   /**
@@ -71,24 +95,20 @@ public final class InputPlaces {
     }
   }
 
-  /** A relative path began at the folder in which production's script was submitted. */
+  /** A relative path is production's if its script had the same, or if it leads there from here. */
   private static boolean giveTheSame(String recorded, String wanted) {
     UrlParts was = UrlParts.of(recorded).only(it -> !PARTS.contains(it));
     UrlParts is = UrlParts.of(wanted).only(it -> !PARTS.contains(it));
-    String relative = is.place().replaceFirst("^(\\.\\.?/)+", "").replaceFirst("/+$", "");
-    if (was.place().replaceFirst("/+$", "").endsWith("/" + relative)
-        && !areTwoFolders(was.place(), is.place())) {
+    if (isRelative(is.place()) && leadToOnePlace(was.place(), is.place())) {
       is = new UrlParts(was.place(), is.options());
     }
     return is.equals(was) || InputChange.between(was.toString(), is.toString()) == InputChange.NONE;
   }
 
-  /** Only a machine that has both can tell. */
-  private static boolean areTwoFolders(String one, String other) {
+  private static boolean leadToOnePlace(String one, String other) {
     try {
-      return Files.exists(Path.of(one))
-          && Files.exists(Path.of(other))
-          && !Files.isSameFile(Path.of(one), Path.of(other));
+      return Files.isSameFile(
+          Path.of(one).toAbsolutePath().normalize(), Path.of(other).toAbsolutePath().normalize());
     } catch (IOException | InvalidPathException _) {
       return false;
     }

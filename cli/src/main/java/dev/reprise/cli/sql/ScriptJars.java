@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.client.CodeFiles;
 import dev.reprise.client.ScriptUrls;
+import dev.reprise.replay.InputPlaces;
 import dev.reprise.sql.compile.CompiledScript;
 import dev.reprise.sql.compile.SqlCompiler;
 import dev.reprise.sql.plan.syntax.Place;
@@ -44,6 +45,7 @@ final class ScriptJars {
                       .map(it ->
                           new CodeFile.Filter(it.input(), it.output(), it.choice(), it.answered()))
                       .toList())
+              .withRelative(InputPlaces.relativeAmong(compiled.inputs()))
               .withUrls(ScriptUrls.storable(compiled.inputs(), compiled.outputs())));
     } catch (SqlRefused e) {
       throw quoting(script + ": ", text, e);

@@ -107,6 +107,16 @@ public final class StateDescription implements StateSettings {
     return Collections.unmodifiableMap(placings);
   }
 
+  /** All of its settings, as a text that is equal if they are. */
+  public String settings() {
+    return parts.toString();
+  }
+
+  /** Whether a library has said that it keeps windows. */
+  public boolean hasHostedWindows() {
+    return parts.getOrDefault(WHOLE, Map.of()).containsKey("window");
+  }
+
   /** The converters through which its keys and values are stored. */
   public List<Object> converters() {
     return new TreeMap<>(storedTypes())

@@ -180,7 +180,7 @@ public final class Keeper {
       Answers given = Answers.of(options.answers).set(options.parameters);
       UnrecordedNeeds.allowFor(fetched, fixedJar, given, scratch);
       Comparability.check(fetched, fixedJar, given, scratch);
-      Replay.Completed completed = Replay.complete(file, fixedJar, given, false, store, scratch);
+      Replay.Completed completed = Replay.complete(file, fixedJar, given, store, scratch);
       return keep(
           completed, fetched.contents(), fixedJar, given, project, options, scratch, progress);
     } catch (IllegalArgumentException e) {
@@ -250,10 +250,7 @@ public final class Keeper {
                 PipelineChoice.resolve(fixed.get(), parametersOf(small, scratch)).getClass(),
                 options.script(),
                 small.contents(),
-                Premise.of(List.of(parts.all().get(cut.part())), parts)
-                    + (cut.real()
-                        ? ""
-                        : ", but for only some of the events, so a real run may give other values"),
+                Premise.of(List.of(parts.all().get(cut.part())), parts),
                 shrunk.byState(),
                 shrunk.causes(),
                 shrunk.second(),

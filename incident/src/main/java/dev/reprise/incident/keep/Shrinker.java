@@ -34,9 +34,8 @@ record Shrinker(
    * @param part the one that has its last event
    * @param spoils whether the fix changes any state there
    * @param unverified the operators of which it can approve nothing
-   * @param real whether the event that it is about gives the values that it has in a real run
    */
-  record Cut(Shrunk test, int part, boolean spoils, List<String> unverified, boolean real) {}
+  record Cut(Shrunk test, int part, boolean spoils, List<String> unverified) {}
 
   Shrinker allowingSilence() {
     return new Shrinker(buggy, fixed, true, scratch, progress);
@@ -73,8 +72,7 @@ record Shrinker(
           allowingSilence().confirm(new SubsetSearch.Found(file, null), fetched),
           0,
           false,
-          List.of(),
-          true);
+          List.of());
     }
     try (ChainParts parts = ChainParts.of(bundle, scratch)) {
       var suspects = new SuspectEvents(bundle.contents());
@@ -95,12 +93,12 @@ record Shrinker(
           test = allowingSilence().confirm(search.ofTheStateAlone(), fetched);
         }
         if (test != null) {
-          return new Cut(
-              test,
-              target.part(),
-              suspects.spoilsIn(target.part()),
-              ran.unverified(),
-              test.second() != null || suspects.surelyHasRealValues(target, test.after()));
+          if (test.second() == null && !suspects.surelyHasRealValues(target, test.after())) {
+            throw new CannotVerify(
+                "the bundle has too little to show which line the fix gives in place of that of %s. Fetch it again with more epochs, or test it whole, with Incident.file"
+                    .formatted(target.id()));
+          }
+          return new Cut(test, target.part(), suspects.spoilsIn(target.part()), ran.unverified());
         }
         Optional<Voice> silent = search.unwitnessed();
         if (silent.isPresent()) {

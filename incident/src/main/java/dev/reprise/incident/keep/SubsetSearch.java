@@ -67,15 +67,13 @@ record SubsetSearch(
     List<Excerpt.Piece> recent = ofEachKey(all, SubsetSearch::sinceClean);
     List<List<Excerpt.Piece>> guesses =
         Stream.of(ends(recent), ends(all), recent, all).distinct().toList();
-    for (boolean exact : focus() == null ? List.of(false) : List.of(true, false)) {
+    for (boolean exact : List.of(true, false)) {
       for (List<Excerpt.Piece> guess : guesses) {
         if ((!exact || guess.size() <= MOST_TO_SIFT) && shows(guess, exact)) {
           List<Excerpt.Piece> kept = reduce(guess, exact);
           if (kept != null) {
             Path file = faithful(kept, all, exact);
-            return exact || focus() == null || target.dropped() != null
-                ? new Found(file, null)
-                : withCorrectedLine(file, all);
+            return exact ? new Found(file, null) : withCorrectedLine(file, all);
           }
           break;
         }
@@ -84,18 +82,21 @@ record SubsetSearch(
     return null;
   }
 
-  /** Completes a test whose fetched event may have other values than in the whole bundle. */
+  /** Completes a test whose target may have other values than in the whole bundle. */
   private Found withCorrectedLine(Path thinned, List<Excerpt.Piece> all)
       throws IOException, CannotVerify {
     try (Bundle bundle = Bundle.open(thinned)) {
       Transcript after = Transcript.of(bundle, versions.fixed(), versions.scratch());
-      if (evidence(after).equals(target.right())) {
+      if (isReal(after)) {
         return new Found(thinned, null);
       }
     }
     SecondStep second;
     try {
-      second = SecondStep.cut(target, all, whole, excerpt, versions.fixed());
+      second =
+          target.dropped() != null
+              ? null
+              : SecondStep.cut(target, all, whole, excerpt, versions.fixed());
     } catch (UnrecordedValue _) {
       second = null; // One step starts from a state, and a script's new column needs the events.
     }
@@ -232,18 +233,29 @@ record SubsetSearch(
       Transcript after = Transcript.of(bundle, versions.fixed(), versions.scratch());
       if (after.thrown() != null
           || after.outputsOf(target.id().operator()).findAny().isEmpty()
-          || (exact && !suspects.hasRealValues(target, after))
-          || ((exact || isUnsent()) && !evidence(after).equals(target.right()))) {
+          || ((exact || isUnsent()) && !isReal(after))) {
         return false;
       }
       Transcript before = Transcript.of(bundle, versions.buggy(), versions.scratch());
       return before.thrown() == null
           && demands.stream().allMatch(it -> it.isMet(before, after))
           && !evidence(before).equals(evidence(after))
-          && (!exact || evidence(before).equals(target.wrong()));
+          && (!exact || has(before, target.wrong()));
     } catch (UnrecordedValue _) {
       return false; // The fix can't take a record or a state without the events that made it.
     }
+  }
+
+  /** Whether the fix gives the target the values that it has in the whole bundle. */
+  private boolean isReal(Transcript after) {
+    return suspects.hasRealValues(target, after) && has(after, target.right());
+  }
+
+  /** Only the fetched event is known in a test by its id. */
+  private boolean has(Transcript run, List<List<String>> outputs) {
+    return focus() != null
+        ? evidence(run).equals(outputs)
+        : run.outputs().stream().map(Transcript.Output::content).toList().containsAll(outputs);
   }
 
   private List<?> evidence(Transcript transcript) {

@@ -39,11 +39,12 @@ public class TravelCards extends Bank {
     String fix = pipeline.parameter("fix", "");
     ToLongFunction<Payment> fare =
         it -> -it.amount() * (it.id() == CAUSE && !fix.equals("cause") ? 10L : 1);
+    boolean keepsDropped = fix.equals("dropped");
     Flow<Payment> payments =
         pipeline
             .read("in", Payment.class)
             .eventTime(Payment::ts, Duration.ZERO)
-            .filter(it -> it.id() != DROPPED || fix.equals("dropped"));
+            .filter(it -> it.id() != DROPPED || keepsDropped);
     List.of("large", "running").forEach(payments.filter(_ -> false)::writeTo);
     Flow<Running> maps =
         payments

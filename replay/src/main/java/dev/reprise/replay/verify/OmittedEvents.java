@@ -43,9 +43,6 @@ final class OmittedEvents implements Closeable {
   /** They are read only if the pipeline had no more than so many events in the chain's epochs. */
   private static final long MOST = 1_000_000;
 
-  /** If the chain shows a change only in its last operator, only if that takes a moment. */
-  private static final long MOST_AFTER_A_CHANGE_DOWNSTREAM = 100_000;
-
   private record Address(String operator, Bytes key) {}
 
   private final Bundle bundle;
@@ -53,6 +50,7 @@ final class OmittedEvents implements Closeable {
   private final List<String> operators;
   private final ChainParts chain;
   private final Scratch scratch;
+  private final Plan plan;
   private final Set<String> lacking = new TreeSet<>();
 
   /** The chain's own events, and the parts that have each of its keys. */
@@ -67,7 +65,7 @@ final class OmittedEvents implements Closeable {
     this.bundle = bundle;
     this.chain = ChainParts.of(bundle, scratch);
     this.scratch = scratch;
-    Plan plan = ChainParts.openingsOfAttempts(chain.all().getLast()).getLast().plan();
+    this.plan = ChainParts.openingsOfAttempts(chain.all().getLast()).getLast().plan();
     plan.operators().stream()
         .filter(it -> ChainParts.feeds(plan, it, operators) && chain.lacksEventsOf(it.name()))
         .forEach(it -> lacking.add(it.name()));
@@ -83,24 +81,27 @@ final class OmittedEvents implements Closeable {
         .formatted(String.join(" and ", lacking), why, reach());
   }
 
+  /** The operator at which a verdict's first divergence is, if the chain lacks events before it. */
+  @Nullable String behindThem(Verdict verdict) {
+    Divergence first = verdict.divergence();
+    return operators.stream()
+        .filter(it -> first != null && first.task().startsWith(it + "["))
+        .filter(it -> plan.operators().stream().anyMatch(own -> own.name().equals(it)))
+        .filter(it -> chain.lacksEventsBefore(plan, it))
+        .findAny()
+        .orElse(null);
+  }
+
   /**
    * Runs the events, and returns a chain that lacks none that matter: a wide one if the code makes
    * any of them matter, or else a copy of this one that says so.
    *
-   * @param verdict that on the chain's own events
    * @throws CannotVerify if they can't be run
    */
   Replay.Completed run(
-      Verdict verdict,
-      boolean forLines,
-      WideChains store,
-      Supplier<PipelineDefinition> code,
-      Supplier<PipelineDefinition> production)
+      WideChains store, Supplier<PipelineDefinition> code, Supplier<PipelineDefinition> production)
       throws IOException, CannotVerify {
-    Divergence first = verdict.divergence();
-    boolean downstream =
-        first != null && !forLines && first.task().startsWith(contents.operator() + "[");
-    Path file = fetch(store, downstream ? MOST_AFTER_A_CHANGE_DOWNSTREAM : MOST);
+    Path file = fetch(store);
     try (Bundle whole = Bundle.open(file);
         ChainParts wide = ChainParts.of(whole, scratch)) {
       if (!isOneRun(focusLog(wide), focusLog(chain))) {
@@ -144,7 +145,8 @@ final class OmittedEvents implements Closeable {
         .allMatch(it -> it.contents().firstEpoch() == contents.firstEpoch());
   }
 
-  private Path lackingNothing() throws IOException {
+  /** A copy of the chain which says that it lacks no event that matters. */
+  Path lackingNothing() throws IOException {
     Contents.Chain noted = Objects.requireNonNull(contents.chain());
     Path file = scratch.file(".bundle");
     ChainParts.chain(
@@ -158,12 +160,12 @@ final class OmittedEvents implements Closeable {
     return file;
   }
 
-  private Path fetch(WideChains store, long mostEvents) throws IOException, CannotVerify {
+  private Path fetch(WideChains store) throws IOException, CannotVerify {
     try {
       return store.fetch(
           contents.pipeline(),
           new Selection.Chain(focus().id(), Math.toIntExact(reach()), Selection.Chain.Width.ALL),
-          mostEvents);
+          MOST);
     } catch (IllegalArgumentException e) {
       throw new CannotVerify(String.valueOf(e.getMessage()));
     }

@@ -15,6 +15,7 @@ import dev.reprise.replay.Comparability;
 import dev.reprise.replay.Premise;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.UnrecordedNeeds;
+import dev.reprise.replay.UpstreamCode;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
@@ -91,15 +92,11 @@ public final class Replay {
    * Runs other code on the events upstream that a narrow chain lacks, if the store has them and
    * they are few. The result lasts as long as {@code scratch}.
    *
-   * @param forLines whether the lines are wanted, which is worth reading more for
+   * @throws CannotVerify if the code's first change in the chain may rest on events that were not
+   *     run
    */
   public static Completed complete(
-      Path file,
-      @Nullable Path jar,
-      Answers answers,
-      boolean forLines,
-      WideChains store,
-      Scratch scratch)
+      Path file, @Nullable Path jar, Answers answers, WideChains store, Scratch scratch)
       throws IOException, CannotVerify {
     try (Bundle bundle = Bundle.open(file)) {
       if (bundle.contents().chain() == null || bundle.jars().isEmpty()) {
@@ -113,11 +110,17 @@ public final class Replay {
         }
         Supplier<PipelineDefinition> code = answers.givenTo(loaded);
         Verdict own = chain(bundle, code, production, scratch);
+        if (!ranToTheEnd(own)) {
+          return new Completed(file, false, null);
+        }
+        String changed = omitted.behindThem(own);
+        var upstream = changed == null ? null : new UpstreamCode(bundle, jar, answers, scratch);
+        if (upstream != null && upstream.isAlwaysAsBefore(bundle.contents().operator())) {
+          return new Completed(omitted.lackingNothing(), false, null);
+        }
+        String lacks;
         try {
-          Completed completed =
-              ranToTheEnd(own)
-                  ? omitted.run(own, forLines, store, code, production)
-                  : new Completed(file, false, null);
+          Completed completed = omitted.run(store, code, production);
           if (completed.wide) {
             try (Bundle wide = Bundle.open(completed.bundle)) {
               UnrecordedNeeds.allowFor(wide, jar, answers, scratch);
@@ -126,10 +129,16 @@ public final class Replay {
           }
           return completed;
         } catch (CannotVerify e) {
-          return new Completed(file, false, omitted.unchecked(e.getMessage()));
+          lacks = omitted.unchecked(e.getMessage());
         } catch (IOException | RuntimeException e) {
-          return new Completed(file, false, omitted.unchecked(new CannotVerify(e).getMessage()));
+          lacks = omitted.unchecked(new CannotVerify(e).getMessage());
         }
+        if (changed != null && upstream != null && !upstream.isAsBefore(changed)) {
+          throw new CannotVerify(
+              "this code changes what %s does, and is also different before it. %s"
+                  .formatted(changed, lacks));
+        }
+        return new Completed(file, false, lacks);
       }
     }
   }
@@ -179,12 +188,7 @@ public final class Replay {
       }
       Comparability.check(bundle, jar, answers, scratch);
       return ofOtherCode(
-          bundle,
-          complete(file, jar, answers, print != null, store, scratch),
-          jar,
-          answers,
-          print,
-          scratch);
+          bundle, complete(file, jar, answers, store, scratch), jar, answers, print, scratch);
     } catch (CannotVerify e) {
       return new Judged(Verdict.cannotVerify(scope, e), file);
     } catch (IOException | RuntimeException e) {

@@ -271,12 +271,15 @@ public final class StateMeaningCheck {
     return names;
   }
 
-  /** Whether the code shows that every record keeps its key and its side. */
+  /**
+   * Whether the code alone shows that every record keeps its key and its side. A key that changed
+   * code computes must also be reached by a sample, lest the expressions hide a difference.
+   */
   private boolean keepsKeysOf(String name) {
     return origins != null
         && !origins.mayChangeKeysOf(name)
         && (origins.keepsAllBefore(name)
-            || (origins.hasAsManyKeys(name) && !DryRun.holdsSides(changed.stage(name).logic())));
+            || (origins.onlyCopiesKeysOf(name) && !DryRun.holdsSides(changed.stage(name).logic())));
   }
 
   /** Whether the code shows that its totals and orders give what they gave. */

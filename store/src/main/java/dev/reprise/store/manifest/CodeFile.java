@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     too
  * @param planVersion a script's, unless it is the first
  * @param filters a script's, if it has any. Release 0.7.0 stores none, and may drop them
+ * @param relative by input, the path as the script has it, if that is relative. Release 0.7.0 may
+ *     drop those too
  */
 public record CodeFile(
     String name,
@@ -23,7 +25,8 @@ public record CodeFile(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GivenUrls urls,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Mended> mended,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer planVersion,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Filter> filters) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Filter> filters,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> relative) {
   /**
    * An INSERT that copies some rows of a change stream to an output with a key.
    *
@@ -39,7 +42,7 @@ public record CodeFile(
       String sourceDigest, Map<String, String> parameters, Map<String, String> fixed) {}
 
   public CodeFile(String name, String digest, @Nullable GivenUrls urls) {
-    this(name, digest, urls, null, null, null);
+    this(name, digest, urls, null, null, null, null);
   }
 
   public CodeFile(String name, String digest) {
@@ -47,19 +50,23 @@ public record CodeFile(
   }
 
   public CodeFile withUrls(GivenUrls its) {
-    return new CodeFile(name, digest, its, mended, planVersion, filters);
+    return new CodeFile(name, digest, its, mended, planVersion, filters, relative);
   }
 
   public CodeFile withPlanVersion(@Nullable Integer its) {
-    return new CodeFile(name, digest, urls, mended, its, filters);
+    return new CodeFile(name, digest, urls, mended, its, filters, relative);
   }
 
   public CodeFile withFilters(List<Filter> its) {
-    return new CodeFile(name, digest, urls, mended, planVersion, its.isEmpty() ? null : its);
+    return new CodeFile(name, digest, urls, mended, planVersion, its.isEmpty() ? null : its, relative);
+  }
+
+  public CodeFile withRelative(Map<String, String> its) {
+    return new CodeFile(name, digest, urls, mended, planVersion, filters, its.isEmpty() ? null : its);
   }
 
   CodeFile withoutMended() {
-    return new CodeFile(name, digest, urls, null, planVersion, filters);
+    return new CodeFile(name, digest, urls, null, planVersion, filters, relative);
   }
 
   @JsonIgnore
@@ -72,7 +79,7 @@ public record CodeFile(
     CodeFile was = faulty.file();
     List<Mended> all = new ArrayList<>(was == null || was.mended == null ? List.of() : was.mended);
     all.add(new Mended(was == null ? "" : was.sourceDigest(), faulty.parameters(), parameters));
-    return new CodeFile(name, digest, urls, all, planVersion, filters);
+    return new CodeFile(name, digest, urls, all, planVersion, filters, relative);
   }
 
   /**

@@ -199,9 +199,13 @@ final class Calls {
 
   /** The classes that a decoded value of this type may have. */
   private static List<Class<?>> casesOf(Class<?> type) {
-    return type.isSealed() && !type.isEnum() && !Bytecode.isJdks(type)
-        ? Stream.of(type.getPermittedSubclasses()).flatMap(it -> casesOf(it).stream()).toList()
-        : List.of(type);
+    if (!type.isSealed() || Bytecode.isJdks(type)) {
+      return List.of(type);
+    }
+    return Stream.concat(
+            Stream.<Class<?>>of(type).filter(it -> !Modifier.isAbstract(it.getModifiers())),
+            Stream.of(type.getPermittedSubclasses()).flatMap(it -> casesOf(it).stream()))
+        .toList();
   }
 
   private ValueOrigin unfollowed(List<ValueOrigin> arguments) {
@@ -252,9 +256,11 @@ final class Calls {
             : ValueOrigin.isConstant(Bytecode.describe(owner))
                 && !arguments.isEmpty()
                 && !name.equals("now");
-    return computes && hasOnlyConstants(type)
-        ? ValueOrigin.computed(owner.getName() + "." + name + type.descriptorString(), arguments)
-        : unfollowed(arguments);
+    if (!computes || !hasOnlyConstants(type)) {
+      return unfollowed(arguments);
+    }
+    String of = owner.isEnum() ? new CodeDigest(version).value(owner).finish() : owner.getName();
+    return ValueOrigin.computed(of + "." + name + type.descriptorString(), arguments);
   }
 
   ValueOrigin staticField(@Nullable Class<?> owner, String name, ClassDesc type) {
@@ -284,9 +290,7 @@ final class Calls {
     }
     return holder instanceof Made made
         ? made.fields().getOrDefault(name, UNKNOWN)
-        : holder instanceof Named
-            ? ValueOrigin.computed(name + decodingOf(field), List.of(holder))
-            : UNKNOWN;
+        : holder instanceof Named ? ValueOrigin.partOf(holder, name + decodingOf(field)) : UNKNOWN;
   }
 
   /**
@@ -321,7 +325,7 @@ final class Calls {
                   .toList()
               : Collections.nCopies(method.type.parameterCount(), new Named("given"));
       if (enter(method, withFirst(blank(owner), given)) instanceof Made result
-          && result.fields().get(name) instanceof Named(String text)) {
+          && result.fields().get(name) instanceof Named(String text, _)) {
         made.add(text);
       } else {
         digest.method(method);

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +101,7 @@ public final class OriginChanges {
             new Summary(
                 origins.at(name).keys,
                 origins.at(name).keysByEdge,
-                Past.of(origins.at(name).pasts),
+                Objects.requireNonNull(origins.befores.get(name)),
                 origins.at(name).ways,
                 origins.convertersOf(name),
                 origins.foldsOf(name)));
@@ -179,11 +180,21 @@ public final class OriginChanges {
         && before.past.routes().equals(now.past.routes());
   }
 
-  /** Whether no kind of key has come or gone, as one does whose function can only throw. */
-  public boolean hasAsManyKeys(String operator) {
+  /** The same, or if the operator is gone, for a new one that may have taken its place. */
+  public boolean keepsAllBeforeItOrItsHeir(String operator) {
+    return (is.containsKey(operator) || !(was.get(operator) instanceof Summary before))
+        ? keepsAllBefore(operator)
+        : is.entrySet().stream()
+            .filter(it -> !was.containsKey(it.getKey()))
+            .anyMatch(it -> it.getValue().past.routes().equals(before.past.routes()));
+  }
+
+  /** Whether both versions have as many kinds of key, and only copy each from a record's fields. */
+  public boolean onlyCopiesKeysOf(String operator) {
     return was.get(operator) instanceof Summary before
         && is.get(operator) instanceof Summary now
-        && before.keys.size() == now.keys.size();
+        && before.keys.size() == now.keys.size()
+        && Stream.concat(before.keys.stream(), now.keys.stream()).allMatch(ValueOrigin::isCopied);
   }
 
   /** The names of the converters of the operator's state whose code is different. */

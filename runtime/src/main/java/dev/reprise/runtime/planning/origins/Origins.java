@@ -86,6 +86,9 @@ final class Origins {
   private final Map<String, Arrivals> arrivals = new HashMap<>();
   private final Map<String, Past> tables = new HashMap<>();
 
+  /** By operator, all that it is sent or reads. */
+  final Map<String, Past> befores = new HashMap<>();
+
   /** The inputs whose records each origin may stand for. */
   private final Map<ValueOrigin, Set<String>> inputs = new HashMap<>();
 
@@ -140,15 +143,26 @@ final class Origins {
         origins.put(
             name,
             List.of(
-                alone(fold.ofOne(), Function.class, List.of(new Named("record"))),
-                alone(fold.merge(), BiFunction.class, List.of(new Named("a"), new Named("b"))))));
+                alone(fold, fold.ofOne(), Function.class, List.of(new Named("record"))),
+                alone(
+                    fold,
+                    fold.merge(),
+                    BiFunction.class,
+                    List.of(new Named("a"), new Named("b"))))));
     return origins;
   }
 
-  private ValueOrigin alone(Object function, Class<?> kind, List<ValueOrigin> arguments) {
+  private ValueOrigin alone(
+      Aggregate<?, ?> fold, Object function, Class<?> kind, List<ValueOrigin> arguments) {
     Past past = then(Past.of(List.of()), function);
     Set<ValueOrigin> results = apply(past, function, kind, arguments);
-    return results.size() == 1 ? results.iterator().next() : new Named(past.code);
+    if (results.size() != 1 || !past.written.isEmpty()) {
+      return new Named(past.code);
+    }
+    ValueOrigin whole =
+        new Calls(version, past.written)
+            .spelledOut(results.iterator().next(), fold.type(), KEY_LEVELS);
+    return ValueOrigin.settled(whole, past.code);
   }
 
   private CodeDigest digestOf(@Nullable Object... functions) {
@@ -213,7 +227,9 @@ final class Origins {
     stage.tables().stream()
         .filter(it -> tables.containsKey(it.name()))
         .forEach(it -> pasts.add(tables.get(it.name())));
-    Past before = Past.of(pasts);
+    Past reached = Past.of(pasts);
+    befores.put(stage.name(), reached);
+    Past before = withSettings(reached, stage);
     if (stage.logic() instanceof BroadcastTable<?, ?, ?> table) {
       tables.put(stage.name(), then(before, table.update()));
     } else if (operator.ports().stream().anyMatch(it -> !it.sink())) {
@@ -232,6 +248,18 @@ final class Origins {
             new Point(past, recordsOf(stage.name() + " dead", past.code + " dead")));
       }
     }
+  }
+
+  /** An operator's settings, and the class that an input is read as, decide what is sent at all. */
+  private Past withSettings(Past past, Stage stage) {
+    CodeDigest own =
+        switch (stage.logic()) {
+          case Logic.Source<?> it -> digestOf(it.inputType(), it.deadLetters() != null);
+          case Logic.Processed<?, ?, ?, ?> it -> digestOf(it.stateType(), it.lifetimeMillis());
+          default -> digestOf();
+        };
+    own.value(stage.state().settings());
+    return new Past(past.code, CodeDigest.of(past.routes + own.finish()), past.written);
   }
 
   private Point resultsOf(Plan.Operator operator, Logic logic, Past before) {
@@ -296,7 +324,8 @@ final class Origins {
       if (!(each instanceof Made made)) {
         values.add(UNKNOWN);
       } else if (made.type() == side) {
-        values.add(made.fields().getOrDefault("value", UNKNOWN));
+        values.add(
+            ValueOrigin.partOf(made.fields().getOrDefault("value", UNKNOWN), side.getSimpleName()));
       }
     }
     return values;

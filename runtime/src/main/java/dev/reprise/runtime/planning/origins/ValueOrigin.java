@@ -25,8 +25,16 @@ sealed interface ValueOrigin {
     OUT
   }
 
-  /** An expression over an input's fields, or the name of a value that some code computes. */
-  record Named(String text) implements ValueOrigin {}
+  /**
+   * An expression over an input's fields, or the name of a value that some code computes.
+   *
+   * @param copied whether it has no operation but the reading of fields
+   */
+  record Named(String text, boolean copied) implements ValueOrigin {
+    Named(String text) {
+      this(text, true);
+    }
+  }
 
   /** An object that the code has made. */
   record Made(Class<?> type, Map<String, ValueOrigin> fields) implements ValueOrigin {
@@ -73,12 +81,32 @@ sealed interface ValueOrigin {
   static ValueOrigin computed(String operation, List<ValueOrigin> operands) {
     var text = new StringBuilder(operation);
     for (ValueOrigin each : operands) {
-      if (!(each instanceof Named(String own))) {
+      if (!(each instanceof Named(String own, _))) {
         return Mark.UNKNOWN;
       }
       text.append('(').append(own.length()).append(':').append(own).append(')');
     }
-    return new Named(text.length() > 500 ? CodeDigest.of(text.toString()) : text.toString());
+    return new Named(text.length() > 500 ? CodeDigest.of(text.toString()) : text.toString(), false);
+  }
+
+  /** A field of a value, or the value in some role. */
+  static ValueOrigin partOf(ValueOrigin whole, String name) {
+    return switch (whole) {
+      case Named it when computed(name, List.of(it)) instanceof Named part ->
+          new Named(part.text, it.copied);
+      case Made it -> {
+        Map<String, ValueOrigin> fields = new TreeMap<>(it.fields);
+        fields.replaceAll((_, field) -> partOf(field, name));
+        yield new Made(it.type, fields);
+      }
+      default -> whole;
+    };
+  }
+
+  static boolean isCopied(ValueOrigin origin) {
+    return origin instanceof Made made
+        ? made.fields.values().stream().allMatch(ValueOrigin::isCopied)
+        : origin instanceof Named named && named.copied;
   }
 
   /** What is known of a value that may be either. */

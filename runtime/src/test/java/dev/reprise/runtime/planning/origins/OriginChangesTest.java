@@ -98,6 +98,7 @@ class OriginChangesTest {
           last.set(sale.cents()); | var escaped = List.of(out); | leg
           new Sum(key, n * 2) | new Sum(n > 9 ? "" : key, n * 2) | ofWindow
           new Sum(a.shop(), | new Sum(a.card(), | ofJoin
+          new Sum(a.shop(), | new Sum(b.shop(), | ofJoin
           it.size += 3 | it.topic += 3 | note
           public String topic | @JsonName("subject") public String topic | note
           Math.abs(cents) | Math.abs(cents) / 2 | bucket tag place
@@ -140,6 +141,34 @@ class OriginChangesTest {
         .containsExactly("aggregate 1");
     assertThat(edited("sum(Sum::cents)", "max(Sum::cents)").changedFoldsOf("window"))
         .containsExactly("aggregate 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Note.class, it -> { var n = new Note(); n.size = it.cents() * 2; return n; }, (a, b) -> b
+          Note.class, it -> new Note(), (a, b) -> { a.size += b.size * 2; return a; }
+          long[].class, it -> new long[1], (a, b) -> { a[0] += b[0] * 2; return a; }
+          """)
+  void soIsOneThatChangesItsTotalInPlace(String parts) throws IOException {
+    String program =
+        PROGRAM
+            .replace("Aggregate.sum(Sum::cents)", "new Aggregate<>(" + parts + ")")
+            .replace("n * 2", "0");
+    var was = new OriginChanges.Program(jarOf(program), Map.of());
+    var is = new OriginChanges.Program(jarOf(program.replace("* 2", "* 3")), Map.of());
+    assertThat(requireNonNull(OriginChanges.between(was, is)).changedFoldsOf("window"))
+        .containsExactly("aggregate 1");
+  }
+
+  @Test
+  void aKeyIsPlainOnlyIfItIsCopiedOrKnownByAllItsCode() throws IOException {
+    OriginChanges changes = edited("n * 2", "n * 3");
+    assertThat(OPERATORS)
+        .filteredOn(it -> !changes.onlyCopiesKeysOf(it))
+        .containsExactly("bucket", "pair", "card", "window", "ofWindow");
   }
 
   @ParameterizedTest
@@ -234,6 +263,10 @@ class OriginChangesTest {
           sales.keyBy(it -> Formats.NUMBERS.format(it.cents())) | Digits(3) | Digits(4)
           sales.keyBy(it -> nulls.compare(it, it) > 0 ? "" : it.card()) | it.cents() / 7 | it.cents() / 8
           sales.keyBy(it -> current.get() + it.card()) | "held" | "kept"
+          sales.keyBy(it -> it.tier().name()) | GOLD, | @JsonName("GOLD") AMBER,
+          sales.keyBy(it -> it.tier().of(it)) | "" + sale.shop() | "" + sale.card()
+          sales.keyBy(it -> Ways.WAYS.get("a").apply(it)) | way -> way.card() | way -> way.shop()
+          sales.flatMap(Owner.class, (it, to) -> { to.emit(new Card(it.card())); to.emit(new Shop(it.shop())); }).keyBy(it -> it.id()) | Shop(it.shop()) | Shop(it.card())
           sales.keyBy(Owner.class, it -> new Card(it.card())) | new Card( | new Shop(
           """)
   void onlyAChangeOfTheKeyCastsDoubt(String flow, String was, String is) throws IOException {
@@ -247,6 +280,7 @@ class OriginChangesTest {
           static final String LABEL = String.valueOf("seen");
           static final Map<String, String> ALIASES = new HashMap<>();
           static long buckets;
+          static class Ways { static final Map<String, Function<Sale, String>> WAYS = new HashMap<>(); }
           static class Formats { static final java.text.NumberFormat NUMBERS = new java.text.DecimalFormat(); }
           static final Settings SETTINGS = new Settings();
           record Rule(String id) {}
@@ -256,8 +290,9 @@ class OriginChangesTest {
           static class Rare { static long size; static { while (size == 0) Thread.onSpinWait(); } }
           static void load(long count) { buckets = count; }
           public enum Kind { A, B, C, D, E, F; public String toString() { return this == A ? "refnud" : name(); } }
-          public record Sale(String card, String shop, long cents, Kind kind) {}
-          public sealed interface Owner {}
+          public record Sale(String card, String shop, long cents, Kind kind, Tier tier) {}
+          public enum Tier { GOLD, PLAIN { String of(Sale sale) { return "" + sale.shop(); } }; String of(Sale sale) { return sale.card(); } }
+          public sealed interface Owner { String id(); }
           public record Card(String id) implements Owner {}
           public record Shop(String id) implements Owner {}
           public void define(Pipeline p) {
@@ -267,6 +302,7 @@ class OriginChangesTest {
             RULES.add(new Rule("rule"));
             var order = Comparator.comparing(Sale::shop).reversed();
             ALIASES.put("a", "first");
+            Ways.WAYS.put("a", way -> way.card());
             var days = new java.text.SimpleDateFormat("yyyy-MM");
             days.setTimeZone(TimeZone.getTimeZone("Etc/UTC"));
             var hours = java.time.format.DateTimeFormatter.ofPattern("dd HH").withZone(java.time.ZoneOffset.ofHours(1));
