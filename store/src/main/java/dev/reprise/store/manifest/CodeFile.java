@@ -58,11 +58,13 @@ public record CodeFile(
   }
 
   public CodeFile withFilters(List<Filter> its) {
-    return new CodeFile(name, digest, urls, mended, planVersion, its.isEmpty() ? null : its, relative);
+    return new CodeFile(
+        name, digest, urls, mended, planVersion, its.isEmpty() ? null : its, relative);
   }
 
   public CodeFile withRelative(Map<String, String> its) {
-    return new CodeFile(name, digest, urls, mended, planVersion, filters, its.isEmpty() ? null : its);
+    return new CodeFile(
+        name, digest, urls, mended, planVersion, filters, its.isEmpty() ? null : its);
   }
 
   CodeFile withoutMended() {
