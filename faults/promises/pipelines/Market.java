@@ -68,10 +68,13 @@ public final class Market implements PipelineDefinition {
     long reach = Long.parseLong(p.parameter("reach", "1"));
     int pad = Integer.parseInt(p.parameter("pad", "0"));
 
-    var orders = p.read("events", Event.class).eventTime(Event::ts, ofMillis(1000));
-    var pays = p.read("pays", Event.class).eventTime(Event::ts, ofMillis(1000));
+    // Each input ends with an event an hour ahead, which fires the far timers.
+    var orders =
+        p.read("events", Event.class).allowFutureTimes().eventTime(Event::ts, ofMillis(1000));
+    var pays = p.read("pays", Event.class).allowFutureTimes().eventTime(Event::ts, ofMillis(1000));
     Broadcast<String, Rule> rules =
         p.read("rules", Event.class)
+            .allowFutureTimes()
             .eventTime(Event::ts, ofMillis(1000))
             .keyBy(Event::key)
             .broadcast(
