@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.capture.log.LogEntry;
@@ -141,7 +142,9 @@ final class Shipper {
     outbox.keepPositions(shared.operators(), runner::readingPosition);
     for (Sink sink : sinks) {
       if (shared.outputs().contains(sink.port.target())) {
-        KeyPositions keys = output.keyPositions(sink.port.target(), sink.stager);
+        String url = runner.owner.assignment.submission().outputs().get(sink.port.target());
+        KeyPositions keys =
+            output.keyPositions(sink.port.target(), requireNonNullElse(url, ""), sink.stager);
         ByteWriter lines = outbox.buffer(sink.route);
         outbox.afterEachLine(sink.route, start -> keys.add(lines, start, runner.readingPosition()));
       }

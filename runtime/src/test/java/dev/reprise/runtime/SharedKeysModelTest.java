@@ -50,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * If each key's rows come from one partition through one shuffle, every kind of sink ends as it
@@ -248,17 +249,24 @@ class SharedKeysModelTest {
    * Each row has three values and deletions in each of three spellings, from any tasks in any
    * order.
    */
-  @Test
-  void aRowsSpellingsComeInTheOrderInWhichTheyWereRead(@TempDir Path in) throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {6, 40})
+  void aRowsSpellingsComeInTheOrderInWhichTheyWereRead(int each, @TempDir Path in)
+      throws Exception {
     spellings = Spellings.NOTED;
     var random = new Random(1);
     var right = new Place();
     List<String> lines = new ArrayList<>();
     for (int row = 0; row < 300; row++) {
       List<Write> writes = new ArrayList<>();
-      for (int i = 0; i < 18; i++) {
-        String key = List.of("ab", "Ab", "AB").get(i / 6) + row;
-        writes.add(new Write(random.nextInt(50), key, 18 * row + i, i % 2 == 0));
+      for (int i = 0; i < 3 * each; i++) {
+        String key = List.of("ab", "Ab", "AB").get(i / each) + row;
+        writes.add(
+            new Write(
+                random.nextInt(each > 6 ? 3 : 50),
+                key,
+                3 * each * row + i,
+                i % (each > 6 ? 20 : 2) == 0));
       }
       Collections.shuffle(writes, random);
       writes.forEach(it -> right.put("" + it.value, it.key, it.deletes ? null : it.value));

@@ -16,8 +16,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +28,14 @@ import org.jspecify.annotations.Nullable;
  * an extra one at the end. The result is the same whenever it is worked out.
  */
 public final class EpochOrder {
-  // The first rounds in which lines come.
+  // The first rounds in which lines come. The later ones have the rows with several spellings.
   private static final int IN_PLACE = 0;
   private static final int WINNERS = 1;
+
+  /** A sink's reader holds all the lines of such a round, and an object or two for each. */
+  private static final long ROUND_BYTES = 32 << 20;
+
+  private static final long LINE_OVERHEAD_BYTES = 200;
 
   /** A task's row for one of several spellings. */
   private record Spelt(
@@ -43,10 +50,11 @@ public final class EpochOrder {
   private final List<OutgoingPart> parts;
   private final StagedPositions positions;
 
-  /** For each part, and for each round, the lines that move there. */
-  private final IdentityHashMap<OutgoingPart, Map<Integer, BitSet>> moved = new IdentityHashMap<>();
+  private final IdentityHashMap<OutgoingPart, BitSet> winners = new IdentityHashMap<>();
 
-  private int rounds;
+  /** For each round of spellings, and each part, the ranks of its lines there. */
+  private final List<IdentityHashMap<OutgoingPart, SortedMap<Integer, Integer>>> spellings =
+      new ArrayList<>();
 
   private EpochOrder(List<OutgoingPart> parts, StagedPositions positions) {
     this.parts = parts;
@@ -92,7 +100,7 @@ public final class EpochOrder {
     if (contest.isContested()) {
       positions.forEach((writer, part, it) -> {
         if (contest.overtakes(writer, it.turn)) {
-          lines(part, WINNERS).set(it.line);
+          winners.computeIfAbsent(part, _ -> new BitSet()).set(it.line);
         }
       });
     }
@@ -114,26 +122,22 @@ public final class EpochOrder {
       }
     });
     byRow.values().removeIf(all -> all.getFirst().writer == all.getLast().writer);
-    byRow.values().forEach(this::moveIntoOrder);
-    return !byRow.isEmpty();
-  }
-
-  /**
-   * A line that would come too early begins another round. The last value never stays in place,
-   * where a line that has no position may follow it.
-   */
-  private void moveIntoOrder(List<Spelt> all) {
-    List<Spelt> read = asRead(all);
-    Spelt winner = read.reversed().stream().filter(it -> !it.deletes).findFirst().orElse(null);
-    int round = IN_PLACE;
-    for (int i = 0; winner != null && i < read.size(); i++) {
-      Spelt next = read.get(i);
-      if ((i > 0 && Spelt.AS_STAGED.compare(next, read.get(i - 1)) < 0)
-          || (round == IN_PLACE && next.equals(winner))) {
-        round++;
+    // Rows that were read at about one time share their parts, so a round needs few of those.
+    List<List<Spelt>> rows = new ArrayList<>(byRow.values());
+    rows.sort(Comparator.comparing(List::getFirst, Spelt.AS_READ.thenComparing(Spelt.AS_STAGED)));
+    long bytes = ROUND_BYTES;
+    int rank = 0;
+    for (List<Spelt> row : rows) {
+      for (Spelt next : asRead(row)) {
+        if (bytes >= ROUND_BYTES) {
+          spellings.add(new IdentityHashMap<>());
+          bytes = 0;
+        }
+        bytes += next.part.object().length() / next.part.records() + LINE_OVERHEAD_BYTES;
+        spellings.getLast().computeIfAbsent(next.part, _ -> new TreeMap<>()).put(next.line, rank++);
       }
-      lines(next.part, round).set(next.line);
     }
+    return !byRow.isEmpty();
   }
 
   /** Each task's own order holds, so from the end, the tasks' last lines compete. */
@@ -156,29 +160,39 @@ public final class EpochOrder {
     return backwards.reversed();
   }
 
-  private BitSet lines(OutgoingPart part, int round) {
-    rounds = Math.max(rounds, round + 1);
-    return moved
-        .computeIfAbsent(part, _ -> new HashMap<>())
-        .computeIfAbsent(round, _ -> new BitSet());
-  }
-
   private List<OutgoingPart> inRounds() {
-    for (OutgoingPart part : parts) {
-      BitSet staying = lines(part, IN_PLACE);
-      staying.set(0, Math.toIntExact(part.records()));
-      for (int round = WINNERS; round < rounds; round++) {
-        staying.andNot(lines(part, round));
-      }
-    }
     List<OutgoingPart> settled = new ArrayList<>();
-    for (int round : IntStream.range(0, rounds).toArray()) {
-      for (List<OutgoingPart> group : OutgoingPart.inGroups(parts)) {
-        if (group.stream().anyMatch(it -> !lines(it, round).isEmpty())) {
-          group.forEach(it -> settled.add(it.only(ChosenLines.of(round, lines(it, round)))));
+    addRound(settled, IN_PLACE, this::staying);
+    addRound(settled, WINNERS, part -> winners.getOrDefault(part, new BitSet()));
+    int round = WINNERS;
+    for (var ranks : spellings) {
+      round++;
+      for (OutgoingPart part : parts) {
+        SortedMap<Integer, Integer> own = ranks.get(part);
+        if (own != null) {
+          settled.add(part.only(ChosenLines.ranked(round, own)));
         }
       }
     }
     return settled;
+  }
+
+  private BitSet staying(OutgoingPart part) {
+    var lines = new BitSet();
+    lines.set(0, Math.toIntExact(part.records()));
+    lines.andNot(winners.getOrDefault(part, new BitSet()));
+    for (var ranks : spellings) {
+      ranks.getOrDefault(part, new TreeMap<>()).keySet().forEach(lines::clear);
+    }
+    return lines;
+  }
+
+  private void addRound(
+      List<OutgoingPart> settled, int round, Function<OutgoingPart, BitSet> lines) {
+    for (List<OutgoingPart> group : OutgoingPart.inGroups(parts)) {
+      if (group.stream().anyMatch(it -> !lines.apply(it).isEmpty())) {
+        group.forEach(it -> settled.add(it.only(ChosenLines.of(round, lines.apply(it)))));
+      }
+    }
   }
 }

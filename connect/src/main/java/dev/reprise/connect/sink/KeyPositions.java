@@ -1,5 +1,6 @@
 package dev.reprise.connect.sink;
 
+import dev.reprise.connect.OutputUrl;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -11,8 +12,8 @@ import java.util.function.IntSupplier;
 
 /**
  * What is staged beside a part for the {@link KeyContest}, which then need not read the part: each
- * key's last few values there, and its last few deletions. The last of each decide a contest, and
- * the others put the spellings of one row in order.
+ * key's last value there, and its last deletion. For a table that may take several keys for one row
+ * it has every line, since any may decide whether a deletion takes effect.
  *
  * <pre>
  * positions = for each such line: key's hash: 8 bytes | 2 * line + 1 if it deletes: varint
@@ -23,18 +24,17 @@ import java.util.function.IntSupplier;
  * epoch. Those and the position are differences from the entry before.
  */
 public final class KeyPositions {
-  /** It bounds what a busy key costs the leader. A key's earlier lines come before all of these. */
-  private static final int KEPT_OF_A_KIND = 8;
-
   private final IntSupplier turns;
+  private final boolean keepsAll;
   private final ByteReader in = new ByteReader();
   private final MessageLines.Reader message = new MessageLines.Reader();
   private Writer all = new Writer();
   private int lines;
 
   /** {@code turns} gives the next turn at each call. */
-  KeyPositions(IntSupplier turns) {
+  KeyPositions(IntSupplier turns, String url) {
     this.turns = turns;
+    keepsAll = !url.startsWith("kafka:") && !OutputUrl.parse(url).makesFiles();
   }
 
   /** Notes the part's next line, which starts there and ends the buffer. */
@@ -53,7 +53,13 @@ public final class KeyPositions {
   /** Returns what is to be staged, and starts the next part. */
   ByteBuffer endPart() {
     Bytes entries = Bytes.of(all.out);
-    BitSet kept = lastOfEach(entries, all.count);
+    int count = all.count;
+    all = new Writer();
+    lines = 0;
+    if (keepsAll) {
+      return ByteBuffer.wrap(entries.toArray());
+    }
+    BitSet kept = lastOfEach(entries, count);
     var last = new Writer();
     var each = new Cursor(entries);
     for (int index = 0; each.next(); index++) {
@@ -61,8 +67,6 @@ public final class KeyPositions {
         last.add(each.key, each.deletes, each.line, each.turn, each.position);
       }
     }
-    all = new Writer();
-    lines = 0;
     return ByteBuffer.wrap(last.out.toArray());
   }
 
@@ -75,14 +79,12 @@ public final class KeyPositions {
     var kept = new BitSet(count);
     // An open table, in which a slot has an entry's index plus one.
     int[] slots = new int[Integer.highestOneBit(count) * 4];
-    var taken = new byte[slots.length];
     for (int index = count - 1; index >= 0; index--) {
       int slot = (int) kinds[index] & (slots.length - 1);
       while (slots[slot] != 0 && kinds[slots[slot] - 1] != kinds[index]) {
         slot = (slot + 1) & (slots.length - 1);
       }
-      if (taken[slot] < KEPT_OF_A_KIND) {
-        taken[slot]++;
+      if (slots[slot] == 0) {
         slots[slot] = index + 1;
         kept.set(index);
       }

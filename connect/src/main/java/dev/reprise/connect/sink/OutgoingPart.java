@@ -251,6 +251,11 @@ public record OutgoingPart(
     return selection != null;
   }
 
+  /** As {@link ChosenLines#ranks}. */
+  @Nullable List<Integer> ranks() {
+    return selection == null ? null : selection.ranks();
+  }
+
   /** How many of its records a sink is given. */
   long givenRecords() {
     return selection == null ? records : selection.toBits().cardinality();
@@ -272,7 +277,10 @@ public record OutgoingPart(
     for (OutgoingPart part : parts) {
       StoredObject key = part.interleaved == null ? part.object : part.interleaved.order();
       int round = part.selection == null ? 0 : part.selection.round();
-      groups.computeIfAbsent(List.of(key, round), _ -> new ArrayList<>()).add(part);
+      groups
+          .computeIfAbsent(
+              part.ranks() != null ? List.of(round) : List.of(key, round), _ -> new ArrayList<>())
+          .add(part);
     }
     return List.copyOf(groups.values());
   }

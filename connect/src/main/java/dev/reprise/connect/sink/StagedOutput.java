@@ -1,5 +1,8 @@
 package dev.reprise.connect.sink;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.api.Message;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
@@ -19,7 +22,11 @@ import dev.reprise.store.manifest.OutputRows;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +41,7 @@ public final class StagedOutput implements EncodedPart {
 
   private final FetchedParts bytes;
 
-  /** One, unless they are {@linkplain Interleaving interleaved}. */
+  /** One, unless they are {@linkplain Interleaving interleaved}, or their lines have ranks. */
   private final List<OutgoingPart> group;
 
   private final OutgoingPart part;
@@ -95,7 +102,9 @@ public final class StagedOutput implements EncodedPart {
     for (List<OutgoingPart> group :
         OutgoingPart.inGroups(EpochOrder.settle(store, Runnable::run, parts, sink, rows))) {
       OutgoingPart first = group.getFirst();
-      if (first.interleaved() == null) {
+      if (first.ranks() != null) {
+        passByRank(group, bytes, receiver, () -> {});
+      } else if (first.interleaved() == null) {
         first.pass(read(store, first.object(), new ByteWriter()), receiver);
       } else {
         Bytes order = read(store, first.interleaved().order(), new ByteWriter());
@@ -182,7 +191,10 @@ public final class StagedOutput implements EncodedPart {
 
   @Override
   public void readLastRows(TableRow.Receiver receiver) throws IOException {
-    if (rows == null || rows.key().isEmpty() || part.interleaved() != null) {
+    if (rows == null
+        || rows.key().isEmpty()
+        || part.interleaved() != null
+        || part.ranks() != null) {
       readRows(receiver);
       return;
     }
@@ -195,11 +207,31 @@ public final class StagedOutput implements EncodedPart {
   @Override
   public void readInto(Sink.Receiver receiver) throws IOException {
     receipt.reading(part);
-    if (part.interleaved() != null) {
+    if (part.ranks() != null) {
+      passByRank(group, bytes, receiver, progress);
+    } else if (part.interleaved() != null) {
       Bytes order = bytes.read(part.interleaved().order(), new ByteWriter());
       Interleaving.pass(order, group, bytes, receiver, progress);
     } else {
       withLines(lines -> part.pass(lines, receiver));
+    }
+  }
+
+  /** {@link EpochOrder} keeps such a group small enough to hold. */
+  private static void passByRank(
+      List<OutgoingPart> group, FetchedParts bytes, Sink.Receiver receiver, Runnable progress)
+      throws IOException {
+    SortedMap<Integer, Map.Entry<String, Message>> records = new TreeMap<>();
+    var buffer = new ByteWriter();
+    for (OutgoingPart each : group) {
+      Iterator<Integer> ranks = requireNonNull(each.ranks()).iterator();
+      each.pass(
+          bytes.read(each.object(), buffer),
+          (id, message) -> records.put(ranks.next(), Map.entry(id, message)));
+      progress.run();
+    }
+    for (var record : records.values()) {
+      receiver.accept(record.getKey(), record.getValue());
     }
   }
 

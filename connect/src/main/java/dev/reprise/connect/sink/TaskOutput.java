@@ -40,9 +40,9 @@ public final class TaskOutput {
   }
 
   /** Must be told of every line on the stager's route, which leads to this output. */
-  public KeyPositions keyPositions(String output, Stager stager) {
+  public KeyPositions keyPositions(String output, String url, Stager stager) {
     AtomicInteger turn = turns.computeIfAbsent(output, _ -> new AtomicInteger());
-    var positions = new KeyPositions(() -> next(turn));
+    var positions = new KeyPositions(() -> next(turn), url);
     stager.stageWith(positions);
     return positions;
   }
