@@ -312,6 +312,11 @@ public final class DirectoryStore implements RenamingStore {
   }
 
   @Override
+  public boolean moveWasOnlyBegun(String name) throws IOException {
+    return new NotedMove(path(name)).wasOnlyBegun();
+  }
+
+  @Override
   public void close() {}
 
   /** Gives the original a second name, unless the name is taken or the link is refused. */

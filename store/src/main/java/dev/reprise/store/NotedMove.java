@@ -2,11 +2,14 @@ package dev.reprise.store;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,6 +27,7 @@ import java.util.UUID;
  * FILE-moving-ID   as a regular file: the file itself, which one try has claimed
  *                  as a whiteout: it was moved. Linux leaves that in the same step as the move
  * FILE-moving      empty: it was about to be moved, on a file system that has no whiteouts
+ *                  one byte long: it then was
  * </pre>
  *
  * <p>A try moves the file only from a name of its own. Otherwise a slow one could move another's
@@ -56,6 +60,15 @@ record NotedMove(Path file) {
   boolean isNoted() throws IOException {
     List<Path> claims = claims();
     return claims.isEmpty() ? Files.exists(sibling(MOVING)) : isWhiteout(claims.getFirst());
+  }
+
+  /** Whether a try was about to move the file, and nothing says that it did. */
+  boolean wasOnlyBegun() throws IOException {
+    try {
+      return Files.size(sibling(MOVING)) == 0 && claims().isEmpty();
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   private static boolean isWhiteout(Path claim) throws IOException {
@@ -120,6 +133,11 @@ record NotedMove(Path file) {
         moveIfThere(from, file);
       }
       throw e;
+    }
+    try (var receipt = FileChannel.open(note, WRITE, NOFOLLOW_LINKS)) {
+      receipt.write(ByteBuffer.allocate(1));
+    } catch (IOException _) {
+      // A later leader would only keep a copy that is not needed.
     }
   }
 

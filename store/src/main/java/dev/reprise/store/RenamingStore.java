@@ -21,6 +21,14 @@ public interface RenamingStore extends Store {
   boolean lacksNoteOfMove(String name) throws IOException;
 
   /**
+   * Whether that note says only that the move was about to be made, as on a file system that can't
+   * leave it in the same step. The object may then have been deleted instead.
+   */
+  default boolean moveWasOnlyBegun(String name) throws IOException {
+    return false;
+  }
+
+  /**
    * A view that writes nothing, and calls nothing absent, unless its path leads to a directory that
    * has this {@link Anchors anchor}. Closing either closes both.
    */

@@ -3,7 +3,6 @@ package dev.reprise.cluster.leader;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.folder.KeptFiles;
 import dev.reprise.protocol.Context;
-import dev.reprise.store.Deferring;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import java.io.IOException;
@@ -13,7 +12,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the {@link KeptFiles} in a pipeline's output buckets: as its leader begins, when that keeps
+ * Finds the {@link KeptFiles} in a pipeline's output folders: as its leader begins, when that keeps
  * one, and then until all are answered.
  */
 final class KeptFileWatch {
@@ -57,7 +56,7 @@ final class KeptFileWatch {
           .map(OutputUrl::parse)
           .filter(OutputUrl::makesFiles)
           .map(OutputUrl::folder)
-          .filter(it -> keptOne || it.startsWith("s3:"))
+          .filter(it -> keptOne || it.matches("(s3:|file:|/).*"))
           .forEach(it -> folders.computeIfAbsent(it, _ -> new Watched()).dueAt = Long.MIN_VALUE);
     }
     folders.forEach((url, folder) -> {
@@ -67,7 +66,7 @@ final class KeptFileWatch {
     });
   }
 
-  /** The bucket of a pipeline that has ended may have gone for good, so it is asked only once. */
+  /** The folder of a pipeline that has ended may have gone for good, so it is asked only once. */
   private void look(String url, Watched folder, String pipeline, boolean ended) {
     folder.looking = true;
     folder.dueAt = Long.MAX_VALUE;
@@ -89,8 +88,7 @@ final class KeptFileWatch {
 
   private Optional<String> questionIn(String url, String pipeline) throws IOException {
     try (Store folder = context.env.open(url)) {
-      return Optional.ofNullable(
-          folder instanceof Deferring ? new KeptFiles(folder, pipeline).question() : null);
+      return Optional.ofNullable(new KeptFiles(folder, pipeline).question());
     }
   }
 }

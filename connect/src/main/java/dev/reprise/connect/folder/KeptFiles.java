@@ -8,8 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hidden copies of the files that a bucket's reader is only taken to have had. After a change of
- * leader, an upload that was aborted looks just like a file that was shown and moved away. Only an
+ * Hidden copies of the files that a reader is only taken to have had. After a change of leader, an
+ * upload that was aborted looks just like a file that was shown and moved away. So does a hidden
+ * copy that was deleted just as it was to be renamed, on a file system such as NFS. Only an
  * operator can know, and answers by deleting the copy or by moving it into view.
  */
 public record KeptFiles(Store folder, String pipeline) {
@@ -23,9 +24,12 @@ public record KeptFiles(Store folder, String pipeline) {
   }
 
   void keep(String file, Content content) throws IOException {
-    var bucket = (Deferring) folder;
     String name = prefix() + file + SUFFIX;
-    if (!bucket.has(name) && !bucket.redeem(name, bucket.defer(name, content))) {
+    if (folder.has(name)) {
+      return;
+    } else if (!(folder instanceof Deferring bucket)) {
+      content.writeTo(folder, name);
+    } else if (!bucket.redeem(name, bucket.defer(name, content))) {
       throw new IOException("%s lost the upload of %s".formatted(folder.url(), name));
     }
   }
@@ -40,9 +44,10 @@ public record KeptFiles(Store folder, String pipeline) {
             .toList();
     return files.isEmpty()
         ? null
-        : ("can't tell whether a reader took %s%s from %s as the leader changed, or the upload was"
-                + " aborted. The output goes on, and keeps each such file there as %sFILE%s. If a"
-                + " reader has had the file, delete that. If not, move it to the file's name")
+        : ("can't tell whether a reader took %s%s from %s as the leader changed, or it was lost"
+               + " before it appeared. The output goes on, and keeps each such file there as"
+               + " %sFILE%s. If a reader has had the file, delete that. If not, move it to the"
+               + " file's name")
             .formatted(
                 String.join(", ", files.stream().limit(NAMED).toList()),
                 files.size() > NAMED ? " and %d more".formatted(files.size() - NAMED) : "",

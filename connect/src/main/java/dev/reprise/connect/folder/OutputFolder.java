@@ -464,8 +464,8 @@ public final class OutputFolder {
       new KeptFiles(folder, pipeline).keep(file, content);
       underWay.keptFor.add(pipeline);
       LOG.warn(
-          "An earlier leader's upload of {} has gone, and {} lacks the file. A reader is taken to"
-              + " have moved it, and a copy is kept: see `reprise status {}`",
+          "An earlier leader's copy or upload of {} has gone, and {} lacks the file. A reader is"
+              + " taken to have moved it, and a copy is kept: see `reprise status {}`",
           file,
           folder.url(),
           pipeline);

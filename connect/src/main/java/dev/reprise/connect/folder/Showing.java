@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy that is gone, and whose file is absent, may have been shown and moved away. It may also
  * have been deleted, or lost by a server that crashed. Writing it again could double it, and going
  * on could lose it. So it is taken for shown only after a plain change of leader, and in a
- * directory only if its rename was noted. A bucket then gets one of the {@link KeptFiles}.
- * Otherwise the output stops and asks. These notes beside the mark serve later leaders:
+ * directory only if its rename was noted. If nothing proves it, it gets one of the {@link
+ * KeptFiles}. Otherwise the output stops and asks. These notes beside the mark serve later leaders:
  *
  * <pre>
  * MARK-FILE.doubt   the file may never have appeared. If the mark is deleted, it is written again
@@ -165,7 +165,7 @@ final class Showing {
         doubtful.add(file);
       } else if (each.getValue() == Outcome.GONE
           && !asked(mark, notes)
-          && wentWithoutTrace(file)
+          && wentWithoutTrace(marked, file)
           && (wouldHaveLeftATrace(file, notes) || !keeper.keep(file))) {
         doubtful.add(file);
       }
@@ -173,8 +173,14 @@ final class Showing {
     return doubtful;
   }
 
-  /** Whether a bucket lacks the file, and shows no deletion of it. */
-  private boolean wentWithoutTrace(String file) throws IOException {
+  /** Whether the folder lacks the file, and shows neither its move nor its deletion. */
+  private boolean wentWithoutTrace(EpochMark marked, String file) throws IOException {
+    if (folder instanceof RenamingStore directory) {
+      String ticket = requireNonNull(marked.tickets().get(file));
+      return !memory.used().contains(ticket)
+          && !directory.has(file)
+          && directory.moveWasOnlyBegun(ticket);
+    }
     // A reader may delete the file meanwhile, so its trace is looked for last.
     return folder instanceof Deferring bucket && !bucket.has(file) && !bucket.showsDeletionOf(file);
   }

@@ -9,10 +9,12 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
+import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.OutputUrl;
+import dev.reprise.connect.rewind.OldRewind;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.formats.table.StagedRows;
@@ -49,6 +51,9 @@ public final class ConnectorSink implements PartSink {
   private final Sink.@Nullable Marks marks;
   private Sink.@Nullable Writer writer;
   private boolean markedName;
+
+  /** The attempt before whose first output it has shut out any {@link OldRewind}. */
+  private long clearedAttempt = -1;
 
   /** {@code submission} has the sink's code. */
   public ConnectorSink(
@@ -312,6 +317,10 @@ public final class ConnectorSink implements PartSink {
 
   /** It comes before each write of an epoch's records. */
   private void mark(CommittedParts parts, Stamp stamp) throws IOException {
+    if (stamp.attempt() != clearedAttempt && loaded.sink() instanceof ReadableSink) {
+      OldRewind.shutOutAll(here.store, to, opener, submission);
+      clearedAttempt = stamp.attempt();
+    }
     if (!atOnce) {
       mark(parts.publisher() + "-" + stamp.output(), stamp);
     }

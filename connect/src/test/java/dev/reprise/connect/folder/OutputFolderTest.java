@@ -475,6 +475,30 @@ class OutputFolderTest {
     assertThat(taken).containsExactlyInAnyOrder("p-out-1-0", "p-out-1-1", "p-out-2-0", "p-out-2-1");
   }
 
+  /** Without whiteouts, the leader died between its note and its move, or just after the move. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyIsKeptOfAFileWhoseMoveWasOnlyBegun(boolean finished, @TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
+    publish(folder, "out", 1);
+    takeFiles(folder);
+    String copy = dieAfterMarking(folder, 2).get("p-out-2-0");
+    byte[] records = folder.read(copy);
+    Files.write(dir.resolve(copy + "-moving"), new byte[finished ? 1 : 0]);
+    folder.delete(copy);
+
+    publish(folder, "out", 2);
+    publish(folder, "out", 3);
+    String question = new KeptFiles(folder, "p").question();
+    if (finished) {
+      assertThat(question).isNull();
+    } else {
+      assertThat(question).contains("can't tell whether a reader took p-out-2-0");
+      assertThat(folder.read(".reprise/p/.kept/p-out-2-0.kept")).isEqualTo(records);
+    }
+  }
+
   @Test
   void anEpochThatRelease020LeftHalfShownIsFinished(@TempDir Path dir) throws IOException {
     Store folder = new DirectoryStore(dir);

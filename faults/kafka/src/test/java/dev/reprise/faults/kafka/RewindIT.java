@@ -385,7 +385,7 @@ class RewindIT {
     Submission running = rig.client.running(stock.name);
     String publisher = running.uniqueName(store) + ".rewind";
     for (var output : running.outputs().entrySet()) {
-      var note = new OldRewind(publisher, output.getKey(), output.getValue());
+      var note = new OldRewind(publisher, output.getKey(), output.getValue(), null);
       store.put(
           Layout.rewinds("interrupted") + output.getKey(),
           ByteBuffer.wrap(VersionedJson.seal(note)));
@@ -395,6 +395,27 @@ class RewindIT {
     assertThat(store.list(Layout.rewinds("interrupted"), "")).isEmpty();
     assertThat(server.sql("SELECT publisher FROM reprise_epochs")).contains(publisher);
     stock.send(21);
+    stock.assertEverywhere(11, 21);
+    rig.client.cancel(stock.name);
+  }
+
+  @Test
+  void aPipelineThatGoesOnShutsOutTheRewindsThatAnEarlierReleaseLeftOpen() throws Exception {
+    var stock = new Stock("rolled", "all");
+    stock.send(11);
+    rig.client.stop(stock.name);
+    Store store = rig.cluster.store();
+    Submission running = rig.client.running(stock.name);
+    String publisher = running.uniqueName(store) + ".rewind";
+    for (var output : running.outputs().entrySet()) {
+      var note = new OldRewind(publisher, output.getKey(), output.getValue(), "1 1 ");
+      store.put(
+          Layout.rewinds(stock.name) + output.getKey(), ByteBuffer.wrap(VersionedJson.seal(note)));
+    }
+    rig.client.resume(stock.name);
+    stock.send(21);
+    assertThat(server.sql("SELECT publisher FROM reprise_epochs")).contains(publisher);
+    assertThat(store.list(Layout.rewinds(stock.name), "")).isEmpty();
     stock.assertEverywhere(11, 21);
     rig.client.cancel(stock.name);
   }
