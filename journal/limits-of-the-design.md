@@ -99,7 +99,7 @@ The argument rests on the stop being curable, which the case does not show. We r
 Under `repeats=rotated`, a log that goes is [sought by its content](bugs/odd-archive-hides-unread-lines.md). One kind of history leaves nothing to find.
 
 **Lines are appended after the last listing that saw a log, and it is then deleted or moved out of the folder, with no archive inside.** Take the same history without the append. Every listing and every read gets the same reply in both, since the only file that differed has gone. The second is what `rotate N` does at each rotation, and must not stop, so the first can't.
-An open descriptor would keep the lines only while one task lives, and not through a stop or a failover. `faults/known/admitted/log-deleted-with-unseen-lines.sh` shows it.
+An open descriptor keeps the lines only while one task lives, and not through a stop or a failover. [Tasks now keep one.](bugs/log-deleted-with-unseen-lines.md)
 
 That is the only history that can't be noticed. We once claimed the same for a log of which no byte was read, if its archive's name does not show whose it is. A tester, a model, refuted that: the lines are still in the folder. Such a file can't be told from another program's, which is a reason not to stop, but none to be silent. [`status` now names it.](bugs/unseen-log-with-a-new-name.md)
 

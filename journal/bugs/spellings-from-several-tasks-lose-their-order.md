@@ -13,3 +13,13 @@ Positions for every line would be exact, but a busy key would then cost the lead
 **Test.** `SharedKeysModelTest.aRowsSpellingsComeInTheOrderInWhichTheyWereRead`.
 
 **Cost.** A key that is written many times in a part stages up to eight times as many positions, of about 12 bytes each. That was not timed.
+
+## Busy spellings
+
+The bound of eight was a bug of its own, which a tester, a model, showed: with 20 writes of one spelling, a deletion removed rows that one task keeps. Any line may decide whether a later deletion takes effect, so no bound is right.
+
+**Fix.** For an output that is neither a topic nor a folder, a part has a position for every line. The lines of rows with several spellings then reach the sink as one extra part, by rank, in rounds of 32 MiB. So tasks that take turns cost no round. A topic goes back to the last value and deletion of each key.
+
+**Test.** The same test with 40 lines of each spelling.
+
+**Cost.** About 12 bytes are staged for each line of such a table, if several tasks may write one key, and the leader goes through them. It holds about 50 bytes for each line of a row with several spellings.

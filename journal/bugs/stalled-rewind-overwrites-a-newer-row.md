@@ -15,3 +15,7 @@
 **What was left.** The tasks of an at-least-once output write without their leader, and so shut nothing out. A proxy that held the rewind's records showed that. `OpenRewind` has since been replaced: a rewind is [a committed epoch](../going-back.md), published in a transaction before those tasks start. `RewindIT.noNewerRowOvertakesARewindThatHasStalled` is now the test.
 
 **Cost.** One listing of the store for each attempt and each such output. A rewind needs room in the store for its note.
+
+## During a roll from 0.6.0
+
+When `OpenRewind` was replaced, new leaders stopped reading the notes, and only `level --raise` shut old rewinds out. A tester, a model, showed an old node overwriting a new leader's row before that. A leader now reads the notes again before each attempt's first output (`OldRewind.shutOutAll`), at the same cost as then. The test is `RewindIT.aPipelineThatGoesOnShutsOutTheRewindsThatAnEarlierReleaseLeftOpen`.

@@ -78,6 +78,18 @@ final class ArchiveScan {
     }
   }
 
+  /** All its bytes. It throws unless it is compressed and sound. */
+  Remains expanded() throws IOException {
+    try (var file =
+            new BufferedInputStream(Files.newInputStream(Path.of(source.folder.url(), name)));
+        InputStream bytes = expand(file)) {
+      if (bytes == null) {
+        throw new IOException(name + " is not compressed");
+      }
+      return Remains.of(bytes);
+    }
+  }
+
   /** Null if its first bytes show no compression that is known here. */
   private @Nullable InputStream expand(InputStream file) throws IOException {
     file.mark(HEAD_BYTES);

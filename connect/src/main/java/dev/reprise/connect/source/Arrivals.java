@@ -309,7 +309,7 @@ final class Arrivals {
       start = ask(question(scan, doubt, use, file.inPlace ? IN_PLACE : GROWN), doubt, use, file);
     } else if (returned != null) {
       start = returned;
-    } else if (likeness.provesNew() && mayBeEditOf(use.last(), name)) {
+    } else if (likeness.provesNew() && mayBeEditOf(use.last(), name, listing)) {
       start = startOfDisplacing(scan, use, file);
     } else {
       start =
@@ -408,11 +408,16 @@ final class Arrivals {
     return ask(question(scan, likeness, use, file.inPlace ? IN_PLACE : null), likeness, use, file);
   }
 
-  private boolean mayBeEditOf(@Nullable FileGeneration last, String name) throws IOException {
+  private boolean mayBeEditOf(@Nullable FileGeneration last, String name, FolderListing listing)
+      throws IOException {
     return last != null
         && answers.replaced() == Replaced.ASK
         && answers.comparesSuccessors()
-        && ledger.traceOf(name) == Trace.DISPLACED;
+        && ledger.traceOf(name) == Trace.DISPLACED
+        // It may have been rotated before the input's files were declared to be logs.
+        && !(areLogs()
+            && listing.withId(ReadSoFar.of(last).traits().id()).stream()
+                .anyMatch(it -> !listing.inputs.containsKey(it)));
   }
 
   private @Nullable FileGeneration startOfDisplacing(FileScan scan, Ledger.Use use, Waiting file)

@@ -159,6 +159,11 @@ final class FileFate {
     return intact;
   }
 
+  /** Whether its bytes are under another name, as after a move between file systems. */
+  boolean wasRenamed() throws IOException {
+    return otherName() != null;
+  }
+
   /** Whether an object that has just come has its version, which is how one is renamed. */
   private boolean wasCopiedToNewObject() {
     return file.id().isKnown()

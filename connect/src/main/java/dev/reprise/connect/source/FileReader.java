@@ -42,6 +42,9 @@ abstract sealed class FileReader implements Source.Reader
   /** Whether whole lines then remained, which only an open quote keeps from being records. */
   boolean inQuote;
 
+  /** Where its bytes are, if no longer under its name. */
+  private volatile @Nullable Remains remains;
+
   FileReader(FolderSource source, String name, Cursor from) {
     this.source = source;
     this.folder = source.folder;
@@ -67,6 +70,18 @@ abstract sealed class FileReader implements Source.Reader
   @Override
   public final Cursor cursor() {
     return read.cursor();
+  }
+
+  /** Goes on there, whatever has its name. With null it goes by its name again. */
+  final void readFrom(@Nullable Remains rest) {
+    remains = rest;
+    if (framed != null) {
+      framed.remains = rest;
+    }
+  }
+
+  final boolean readsRemains() {
+    return remains != null;
   }
 
   final boolean isText() {
@@ -112,7 +127,9 @@ abstract sealed class FileReader implements Source.Reader
   }
 
   private void checkStart(Bytes start) throws IOException {
-    source.lister.checkNotPrivate(name);
+    if (remains == null) {
+      source.lister.checkNotPrivate(name);
+    }
     String instead = isText() ? InputCompression.notText(start) : null;
     if (instead != null) {
       throw new IOException("%s in %s is %s".formatted(name, folder.url(), instead));
@@ -205,6 +222,10 @@ abstract sealed class FileReader implements Source.Reader
   }
 
   private int readAt(long offset, ByteBuffer into) throws IOException {
+    Remains rest = remains;
+    if (rest != null) {
+      return rest.read(offset, into);
+    }
     return source.open == null
         ? ahead.read(offset, into, source.pieceBytes())
         : source.open.read(name, offset, into);

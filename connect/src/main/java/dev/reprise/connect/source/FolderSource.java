@@ -88,6 +88,9 @@ public final class FolderSource implements Source {
   /** For each file whose records wait, a sentence that says why. */
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
 
+  /** Tests turn it off, to stand for a server such as NFS's, which lets a deleted file go. */
+  boolean keepsLogsOpen = true;
+
   /** The task's feature level. */
   int level;
 

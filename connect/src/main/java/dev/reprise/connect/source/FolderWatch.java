@@ -65,6 +65,7 @@ final class FolderWatch {
   private final boolean newMeansBatches;
   private final FileAnswers answers;
   private final RecentlyDeleted deleted;
+  private final OpenLogs held;
   private final RotatedLogs rotated;
   private final @Nullable LogArchives archives;
   private final @Nullable RenamedBatches renamedBatches;
@@ -163,7 +164,8 @@ final class FolderWatch {
             planned,
             name -> keepsAccounts && !planned.contains(name) && !uncompared.contains(name));
     boolean areLogs = arrivals.areLogs() && Gate.DECLARED_FEEDS.isOpenAt(means.level());
-    this.rotated = new RotatedLogs(source, means, deleted, areLogs, gone::add);
+    this.held = new OpenLogs(source);
+    this.rotated = new RotatedLogs(source, means, deleted, held, areLogs, gone::add);
     boolean hasArchives =
         !source.remote
             && (keepsAccounts ? answers.feed() != Feed.BATCHES : areLogs && isOnlyAppendedTo());
@@ -300,6 +302,7 @@ final class FolderWatch {
     var file = new FollowedFile(source, this, name, from);
     file.listedInRound = round;
     open.put(name, file);
+    hold(file);
     toPatrol.add(file);
     FileGeneration before = started || source.remote ? null : means.ledger().use(name).last();
     if (before != null) {
@@ -490,12 +493,13 @@ final class FolderWatch {
 
     rotated.judge(listing);
     for (FollowedFile file : List.copyOf(open.values())) {
-      if (handOverIfRotated(file, now)) {
+      if (hasMoreToLeave(file, recent) || handOverIfRotated(file, now)) {
         continue;
       }
       noteIfMovedWhileEmpty(file, now);
-      if (!waitsFor(file.name) && !stays(file, recent)) {
+      if (!waitsFor(file.name) && (hasLeftItsNameFree(file) || !stays(file, recent))) {
         boolean inPlace = file.showsOverwritingIn(listing) || file.isTouchedBatchIn(listing);
+        noteIfItWentUnwatched(file);
         retire(file, now);
 
         if (renamedBatches != null && file.gaveRecords()) {
@@ -504,20 +508,31 @@ final class FolderWatch {
         if (inPlace) {
           arrivals.cameInPlace(file.name);
         }
+      } else if (file.leaving != null && !waitsFor(file.name)) {
+        file.closeRemains(); // Another file carries it on.
       }
     }
+    Set<FileId> followed = open.values().stream().map(FollowedFile::id).collect(Collectors.toSet());
+    held.keepOnly(id -> followed.contains(id) || rotated.mayNeed(id));
+    open.values().forEach(this::hold);
+    Map<String, FollowedFile> named = new TreeMap<>(open);
+    named.values().removeIf(it -> it.leaving != null);
 
     if (!started) {
       rotated.adoptUndone(owns, listing);
       new OwedFiles(
               source,
               listing,
-              open,
-              name -> gone.contains(name) || arrivals.questionOf(name) != null)
+              named,
+              name ->
+                  gone.contains(name)
+                      || arrivals.questionOf(name) != null
+                      || (open.containsKey(name) && !named.containsKey(name)))
           .check(seen, owns, answers, copiesMayBeBatches());
     }
     if (archives != null) {
-      archives.check(listing, deleted.files());
+      archives.check(
+          listing, deleted.files(), named.size() < open.size() || rotated.readsRemains());
     }
     if (round == 1) {
       formerNames.recall(listing);
@@ -526,12 +541,87 @@ final class FolderWatch {
     for (FollowedFile file : round == 1 ? List.copyOf(open.values()) : List.<FollowedFile>of()) {
       // It may have been opened at a barrier, by a task that had never listed its former name.
       if (file.read.offset() == 0
+          && file.leaving == null
           && file.listed != null
           && formerNames.check(file.name, file.listed, listing) != null) {
         retire(file, now);
       }
     }
     deleted.listed(listing, name -> !before.containsKey(name));
+  }
+
+  private void hold(FollowedFile file) {
+    if (!source.remote && answers.feed() != Feed.BATCHES && file.leaving == null) {
+      held.hold(file.name, file.id());
+    }
+  }
+
+  /** Whether it has left the folder, and is still to be read from its descriptor or its archive. */
+  private boolean hasMoreToLeave(FollowedFile file, List<String> recent) throws IOException {
+    if (file.leaving == null && hasVanished(file) && !source.lost.contains(file.name)) {
+      findRemains(file, recent);
+    }
+    if (file.leaving == null) {
+      return false;
+    }
+    file.leaving.watchName(file.name, listing, source);
+    return !file.leaving.isRead;
+  }
+
+  private boolean hasVanished(FollowedFile file) throws IOException {
+    if (source.remote
+        || !file.id().isKnown()
+        || !listing.withId(file.id()).isEmpty()
+        || waitsFor(file.name)
+        || !source.lister.isInput(file.name)) {
+      return false;
+    }
+    // The next file may have been given its inode, unless that was still open.
+    FileTraits was = file.read.traits();
+    return hasLeft(file, listing)
+        || (held.of(file.id()) == null
+            && source.isAnotherFile(file.name, was, entry(file.name), listing.hasMovedSince(was)));
+  }
+
+  /** Only a log may go with lines that have been seen. Any other file must wait for its commit. */
+  private void findRemains(FollowedFile file, List<String> recent) throws IOException {
+    Remains rest = held.of(file.id());
+    if (!(isOnlyAppendedTo() || file.read.all()) || arrivals.keepsUnread(file.name)) {
+      return;
+    } else if (rest == null && archives != null && rotated.areDeclared() && file.gaveRecords()) {
+      rest = archives.restOf(file.name, file.read, listing);
+    }
+    long length = rest == null ? 0 : rest.lengthIfBeyond(file.read);
+    if (rest == null || length == 0 || fateOf(file, recent).wasRenamed()) {
+      return;
+    } else if (arrivals.statusOf(file.name) != null) {
+      file.owe(); // Nothing can judge whether its first records are new.
+      return;
+    }
+    for (ReadSoFar undone : seen.expectedOf(file.name::equals).getOrDefault(file.name, List.of())) {
+      if (undone.traits().id().equals(file.id()) && undone.offset() <= length) {
+        seen.excuse(file.name, undone);
+      }
+    }
+    file.leave(rest, length);
+  }
+
+  private static boolean hasLeftItsNameFree(FollowedFile file) {
+    return file.leaving != null && file.leaving.nameWasFree && file.read.all();
+  }
+
+  private void noteIfItWentUnwatched(FollowedFile file) throws IOException {
+    if (archives != null
+        && !started
+        && source.lost.isEmpty()
+        && keepsAccounts
+        && isOnlyAppendedTo()
+        && file.gaveRecords()
+        && file.leaving == null
+        && hasVanished(file)
+        && held.of(file.id()) == null) {
+      archives.wentUnwatched(file.name, file.read);
+    }
   }
 
   private boolean handOverIfRotated(FollowedFile file, long nowMillis) throws IOException {
@@ -565,7 +655,9 @@ final class FolderWatch {
   }
 
   private void retire(FollowedFile file, long nowMillis) throws IOException {
+    boolean nameWasFree = hasLeftItsNameFree(file);
     file.gone = true;
+    file.closeRemains();
     open.remove(file.name);
     gone.add(file.name);
     seen.gone(file.name);
@@ -574,6 +666,7 @@ final class FolderWatch {
     if (keepsAccounts && file.gaveRecords()) {
       boolean displaced =
           listing.inputs.containsKey(file.name)
+              && !nameWasFree
               && !source.remote
               && !source.lost.contains(file.name)
               && !seen.readSuccessorOf(file.name, read);
@@ -596,14 +689,7 @@ final class FolderWatch {
       return false;
     }
     if (now == null || !now.equals(file.listed) || rewritten) {
-      // Whoever renames by copying has both names for a moment.
-      long after =
-          source.remote || arrivals.asksOfCopies()
-              ? Math.min(file.listedInRound, settledRound())
-              : file.listedInRound;
-      Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
-      if (!new FileFate(file, listing, suspectsCopiesOf(file) ? recent : List.of(), cameSince)
-          .stays(seen, arrivals.questionOf(file.name))) {
+      if (!fateOf(file, recent).stays(seen, arrivals.questionOf(file.name))) {
         return false;
       }
       hasGrownInPlace |=
@@ -622,6 +708,16 @@ final class FolderWatch {
     }
     file.listedInRound = round;
     return true;
+  }
+
+  private FileFate fateOf(FollowedFile file, List<String> recent) {
+    // Whoever renames by copying has both names for a moment.
+    long after =
+        source.remote || arrivals.asksOfCopies()
+            ? Math.min(file.listedInRound, settledRound())
+            : file.listedInRound;
+    Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
+    return new FileFate(file, listing, suspectsCopiesOf(file) ? recent : List.of(), cameSince);
   }
 
   /**
@@ -657,7 +753,7 @@ final class FolderWatch {
   void noteEnds() throws IOException {
     List<FollowedFile> files =
         open.values().stream()
-            .filter(FollowedFile::needsEnd)
+            .filter(it -> it.needsEnd() && it.leaving == null)
             .filter(it ->
                 listing.inputs.containsKey(it.name) && entry(it.name).length() > it.read.offset())
             .toList();
@@ -893,5 +989,7 @@ final class FolderWatch {
   void close() {
     lister.stop();
     patrol.stop();
+    open.values().forEach(FollowedFile::closeRemains);
+    held.close();
   }
 }

@@ -43,6 +43,7 @@ final class FollowedFile extends FileReader {
   private final long givenUpAt;
 
   volatile boolean gone;
+  @Nullable LeavingLog leaving;
 
   /** How the file was last listed, and in which of the watch's rounds. */
   @Nullable Entry listed;
@@ -287,6 +288,8 @@ final class FollowedFile extends FileReader {
     long now = System.nanoTime();
     if (gone || watch.waitsFor(name)) {
       return absent();
+    } else if (leaving != null) {
+      return readRemains(leaving, maxLines, into);
     }
     if (watch.arrivals.awaitsRecords(name) && now - grewAt <= QUIET_NANOS) {
       watch.judgeIfWritten(this);
@@ -316,8 +319,8 @@ final class FollowedFile extends FileReader {
     try {
       if (isReplaced()) {
         watch.lookNow(); // It may find the old file under another name.
-        if (gone) {
-          return Status.GONE;
+        if (gone || leaving != null) {
+          return absent();
         } else if (isReplaced()) {
           replaced = true;
           throw FileFate.replaced(source, name);
@@ -329,8 +332,8 @@ final class FollowedFile extends FileReader {
       return absent();
     } catch (IOException e) {
       watch.lookNow(); // It may know where the file went.
-      if (gone) {
-        return Status.GONE;
+      if (gone || leaving != null) {
+        return absent();
       }
       if (replaced) {
         watch.seen.await();
@@ -350,6 +353,41 @@ final class FollowedFile extends FileReader {
       watch.seen.saw(name, read);
     }
     return half.note(this, status, now);
+  }
+
+  /** Has it read on in what is left of it, which has that length. */
+  void leave(Remains rest, long length) {
+    leaving = new LeavingLog(rest);
+    readFrom(rest);
+    read = read.with(read.traits().with(length, read.traits().modifiedMillis()));
+    owe();
+  }
+
+  /** It goes by its name again. */
+  void closeRemains() {
+    if (leaving != null) {
+      leaving.remains.close();
+      leaving = null;
+      readFrom(null);
+    }
+  }
+
+  private Status readRemains(LeavingLog log, int maxLines, Source.Receiver into)
+      throws IOException {
+    if (log.isRead) {
+      watch.lookNow();
+      return absent();
+    }
+    before = read;
+    try {
+      log.isRead = readLines(maxLines, into) == Status.CAUGHT_UP;
+    } catch (IOException e) {
+      failed(e);
+      throw e;
+    }
+    read = read.withAll(lengthSeen == read.offset());
+    watch.seen.saw(name, read);
+    return Status.MORE;
   }
 
   /** Its first records can't be read as they are, so the operator will be asked to change them. */
@@ -382,7 +420,11 @@ final class FollowedFile extends FileReader {
 
   private Status absent() {
     lengthSeen = -1;
-    return gone ? Status.GONE : Status.WAITING;
+    return gone
+        ? Status.GONE
+        : leaving != null && !leaving.isRead && !watch.waitsFor(name)
+            ? Status.MORE
+            : Status.WAITING;
   }
 
   @Override
@@ -394,7 +436,7 @@ final class FollowedFile extends FileReader {
   @Override
   int take(byte[] buffer, int got, boolean toTheEnd, int maxLines, Source.Receiver into)
       throws IOException {
-    if (mayBeSuccessors(read.offset() + got) || mayBeOfAnotherVersion()) {
+    if (!readsRemains() && (mayBeSuccessors(read.offset() + got) || mayBeOfAnotherVersion())) {
       ahead.forget();
       throw new NoSuchFileException(name); // A listing must first say whose they are.
     }
@@ -457,7 +499,7 @@ final class FollowedFile extends FileReader {
    * too long.
    */
   boolean lacksChecksums() {
-    return read.from() == 0 && read.traits().trail().covered() != read.offset();
+    return !readsRemains() && read.from() == 0 && read.traits().trail().covered() != read.offset();
   }
 
   /**
@@ -562,7 +604,7 @@ final class FollowedFile extends FileReader {
       checkAllUnlessSucceeded();
     } catch (IOException e) {
       // The watch deals with a missing file, and another may since have taken its name.
-      if (!gone && !(e instanceof NoSuchFileException)) {
+      if (!gone && !readsRemains() && !(e instanceof NoSuchFileException)) {
         throw e;
       }
     }

@@ -8,6 +8,7 @@ import dev.reprise.formats.framing.Framing;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A file in a format other than JSON Lines, whose header is read again wherever reading starts. */
 final class FramedFile {
@@ -16,6 +17,9 @@ final class FramedFile {
   private final String name;
   private final ByteWriter lines;
   private boolean headerRead;
+
+  /** Where its bytes are, if no longer under its name. */
+  @Nullable Remains remains;
 
   /** Files that are read one at a time may share {@code lines}. */
   FramedFile(Framing framing, Store folder, String name, ByteWriter lines) {
@@ -42,7 +46,7 @@ final class FramedFile {
   boolean readHeader(long length) throws IOException {
     for (int ask = 4 << 10; !headerRead; ask *= 4) {
       var start = ByteBuffer.allocate((int) Math.min(ask, length));
-      int got = folder.read(name, 0, start);
+      int got = remains != null ? remains.read(0, start) : folder.read(name, 0, start);
       boolean last = got == length || ask >= Records.MAX_BYTES;
       headerRead = framing.readHeader(new Bytes(start.array(), 0, got), last);
       if (got < ask) {

@@ -11,6 +11,8 @@ import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -43,6 +46,10 @@ import org.jspecify.annotations.Nullable;
 final class LogArchives {
   /** What any task has read is in the last commit after so many barriers. */
   private static final int BARRIERS_TO_COMMIT = 3;
+
+  // They come before a log's key in the ledger.
+  private static final String UNWATCHED = "unwatched ";
+  private static final String GIVEN_UP = "given up ";
 
   private record Log(String name, String partition, ReadSoFar read, long lines) {
     static final Comparator<Log> FURTHEST_LAST =
@@ -105,6 +112,7 @@ final class LogArchives {
 
   private @Nullable FolderListing commitReadFor;
   private Set<String> sought = Set.of();
+  private final SortedSet<String> unwatched = new TreeSet<>();
   private Set<FileId> listed = Set.of();
   private List<FileId> anotherTasksLogs = List.of();
 
@@ -168,8 +176,11 @@ final class LogArchives {
    * Call it once the logs that have left in this listing are in the ledger.
    *
    * @param departed the task's latest files to have left their names
+   * @param anyLeaves whether a log that has gone is still being read. A new file may be its
+   *     archive, so unless it is another's, it is judged afterwards
    */
-  void check(FolderListing listing, Stream<FileRead> departed) throws IOException {
+  void check(FolderListing listing, Stream<FileRead> departed, boolean anyLeaves)
+      throws IOException {
     if (!scope(onlyLogs).equals(accountedScope) && !begin(listing)) {
       return;
     }
@@ -188,9 +199,17 @@ final class LogArchives {
                 .toList()
             : List.of();
     Map<String, String> unread = new TreeMap<>();
+    var search = new Search(listing, gone, justGone, unread);
     if (listing.deep) {
-      new Search(listing, gone, justGone, unread).run();
+      search.matchAll();
+    }
+    if (anyLeaves) {
+      others.values().removeIf(it -> it.isOpen() && it.judgedAt < 0);
+    }
+    if (listing.deep) {
+      search.compareAll();
       sought = gone.stream().map(Log::key).collect(Collectors.toSet());
+      findUnwatched(gone);
     }
     for (Other file : others.values()) {
       boolean young = barriers - file.listedAt <= BARRIERS_TO_COMMIT && barriers > file.judgedAt;
@@ -217,6 +236,57 @@ final class LogArchives {
   }
 
   /**
+   * The bytes of a log that has gone, if just one file can be its archive, and that has more than
+   * was read. The caller closes them.
+   */
+  @Nullable Remains restOf(String log, ReadSoFar read, FolderListing listing) throws IOException {
+    if (!listing.deep || read.from() > 0 || !scope(onlyLogs).equals(accountedScope)) {
+      return null;
+    }
+    list(listing);
+    List<ArchiveScan> alike = new ArrayList<>();
+    try {
+      for (Other file : others.values()) {
+        if (file.isOpen() && read.traits().modifiedMillis() <= file.entry.modifiedMillis()) {
+          var scan = new ArchiveScan(source, file.name, List.of(read), false);
+          if (scan.is(read) || scan.continues(read)) {
+            alike.add(scan);
+          }
+        }
+      }
+      ArchiveScan found = alike.size() == 1 ? alike.getFirst() : null;
+      return found != null
+              && found.continues(read)
+              && found.isCompressed()
+              && ArchiveNames.logsOf(found.name, source.lister).contains(log)
+          ? found.expanded()
+          : null;
+    } catch (InterruptedIOException | ClosedByInterruptException e) {
+      throw e;
+    } catch (IOException _) {
+      return null; // The usual search then names it.
+    }
+  }
+
+  /** Notes that nothing shows how a log ended, unless its archive is found. */
+  void wentUnwatched(String log, ReadSoFar read) throws IOException {
+    var _ = ledger.useUp(UNWATCHED + new Log(log, log, read, 0).key());
+  }
+
+  private void findUnwatched(List<Log> gone) throws IOException {
+    unwatched.clear();
+    for (Log log : gone) {
+      if (source.lost.contains(log.name)) {
+        var _ = ledger.useUp(GIVEN_UP + log.key());
+      } else if (ledger.isUsedUp(UNWATCHED + log.key())
+          && !ledger.isUsedUp(GIVEN_UP + log.key())
+          && !ledger.isUsedUp(log.key())) {
+        unwatched.add(log.name);
+      }
+    }
+  }
+
+  /**
    * Names the archives too, if logs have gone with lines that were seen and not committed.
    *
    * @param logs the task's files as the last commit has them
@@ -230,7 +300,8 @@ final class LogArchives {
     List<Log> gone = unarchived(logs.map(Log::of), listing);
     Map<String, String> unread = new TreeMap<>();
     var search = new Search(listing, gone, gone, unread);
-    search.run();
+    search.matchAll();
+    search.compareAll();
     return unread.isEmpty() ? failure : stop(unread, search.cutShort);
   }
 
@@ -375,7 +446,7 @@ final class LogArchives {
           .stream().filter(it -> it.writtenAt() <= file.entry.modifiedMillis()).toList();
     }
 
-    void run() throws IOException {
+    void matchAll() throws IOException {
       List<Other> files =
           others.values().stream()
               .filter(it -> it.isOpen() && !logsFor(it).isEmpty())
@@ -389,8 +460,13 @@ final class LogArchives {
           }
         }
       }
+    }
+
+    void compareAll() throws IOException {
       for (var each : scans.entrySet()) {
-        compare(each.getKey(), each.getValue());
+        if (others.containsKey(each.getKey().name)) {
+          compare(each.getKey(), each.getValue());
+        }
       }
       for (Log log : justGone) {
         if (means.seen().sawChanged(stopAt(log))) {
@@ -605,6 +681,18 @@ final class LogArchives {
                     first,
                     source.folder.url(),
                     named.size() == 1 ? "" : ", as may %d more".formatted(named.size() - 1),
-                    FolderSource.lostOption(first)));
+                    FolderSource.lostOption(first)))
+        .or(this::noticeOfUnwatched);
+  }
+
+  private Optional<String> noticeOfUnwatched() {
+    return unwatched.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "%s in %s went while no task ran, and left no archive, so any lines that it got meanwhile are lost. If you have them, put them in a new file that is input. To end this notice, add %s"
+                .formatted(
+                    unwatched.getFirst(),
+                    source.folder.url(),
+                    FolderSource.lostOption(unwatched.stream().limit(100).toArray(String[]::new))));
   }
 }

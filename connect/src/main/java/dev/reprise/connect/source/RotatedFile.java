@@ -43,10 +43,28 @@ final class RotatedFile implements Source.Reader {
   /** Null has it wait. */
   void isAt(@Nullable String path) {
     if (path == null) {
-      at = null;
+      at = readsRemains() ? at : null;
     } else if (at == null || !at.name.equals(path)) {
       at = new At(path);
     }
+  }
+
+  boolean readsRemains() {
+    return at != null && at.readsRemains();
+  }
+
+  /** Whether a log that has left the folder has more to be read there. */
+  boolean goesOnIn(@Nullable Remains rest) {
+    long length = rest == null || source.lost.contains(name) ? 0 : rest.lengthIfBeyond(read);
+    if (length == 0 || (at != null && at.readsRemains() && at.lengthSeen == length)) {
+      return false;
+    }
+    read = read.with(read.traits().with(length, read.traits().modifiedMillis()));
+    if (!readsRemains()) {
+      at = new At(name);
+      at.readFrom(rest);
+    }
+    return true;
   }
 
   @Override
@@ -88,7 +106,7 @@ final class RotatedFile implements Source.Reader {
 
     private boolean isStillThere() throws IOException {
       try {
-        return source.lister.entryNow(name).id().equals(id());
+        return readsRemains() || source.lister.entryNow(name).id().equals(id());
       } catch (NoSuchFileException _) {
         return false;
       }

@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,10 +33,14 @@ final class RotatedLogs {
   private final Ledger ledger;
   private final SeenFiles seen;
   private final RecentlyDeleted deleted;
+  private final OpenLogs held;
   private final boolean declared;
 
   private final Consumer<String> gone;
   private final Map<FileId, RotatedFile> open = new HashMap<>();
+
+  /** The logs that are in the folder and have been read to their ends, as far as it holds them. */
+  private final Set<FileId> resting = new HashSet<>();
 
   /** Those that have no partition yet. */
   private final List<RotatedFile> begun = new ArrayList<>();
@@ -47,12 +53,14 @@ final class RotatedLogs {
       FolderSource source,
       FolderSource.Following means,
       RecentlyDeleted deleted,
+      OpenLogs held,
       boolean declared,
       Consumer<String> gone) {
     this.source = source;
     this.ledger = means.ledger();
     this.seen = means.seen();
     this.deleted = deleted;
+    this.held = held;
     this.declared = declared && !source.remote;
 
     this.gone = gone;
@@ -70,6 +78,14 @@ final class RotatedLogs {
 
   Stream<ReadSoFar> readings() {
     return open.values().stream().map(it -> it.read);
+  }
+
+  boolean mayNeed(FileId id) {
+    return open.containsKey(id) || resting.contains(id);
+  }
+
+  boolean readsRemains() {
+    return open.values().stream().anyMatch(RotatedFile::readsRemains);
   }
 
   boolean lacksAny(FolderListing listing) {
@@ -102,6 +118,8 @@ final class RotatedLogs {
   void adopt(FileRead log, String path, FolderListing listing) throws IOException {
     FileId id = ReadSoFar.of(log).traits().id();
 
+    held.hold(path, id);
+    resting.add(id);
     if (ledger.traceOf(log.name()) == Ledger.Trace.DELETED) {
       ledger.noteTrace(log.name(), Ledger.Trace.FOUND);
     }
@@ -159,14 +177,34 @@ final class RotatedLogs {
     if (entry.length() <= log.offset()) {
       return false;
     }
+    RotatedFile file = begin(log, entry);
+    file.isAt(path);
+    held.hold(path, file.id());
+    return true;
+  }
+
+  private RotatedFile begin(FileRead log, Entry entry) {
     ReadSoFar read = asListed(ReadSoFar.of(log), entry);
     var file = new RotatedFile(source, seen, partitionOf(log), read, log.lines());
-    file.isAt(path);
     open.put(file.id(), file);
     begun.add(file);
     deleted.taken(file.name, true);
     seen.saw(file.name, file.read);
-    return true;
+    return file;
+  }
+
+  /** Begins the logs that have gone with lines which came after they were last read. */
+  private void wakeThoseThatHaveGone(FolderListing listing) throws IOException {
+    for (FileId id : List.copyOf(resting)) {
+      if (listing.withId(id).isEmpty() && resting.remove(id) && !open.containsKey(id)) {
+        FileRead log = ledger.readingOf(id.key());
+        Remains rest = held.of(id);
+        long length = log == null || rest == null ? 0 : rest.lengthIfBeyond(ReadSoFar.of(log));
+        if (log != null && length > 0) {
+          var _ = begin(log, new Entry(length, id, ReadSoFar.of(log).traits().modifiedMillis()));
+        }
+      }
+    }
   }
 
   private static String partitionOf(FileRead log) {
@@ -191,6 +229,11 @@ final class RotatedLogs {
 
   /** Finds each open log in a listing, and lets go of those that need no more reading. */
   void judge(FolderListing listing) throws IOException {
+    // One that has its name again is followed by that.
+    resting.removeIf(id -> listing.withId(id).stream().anyMatch(listing.inputs::containsKey));
+    if (listing.deep && listing.unusable.isEmpty()) {
+      wakeThoseThatHaveGone(listing);
+    }
     for (RotatedFile file : List.copyOf(open.values())) {
       String log = RotatedName.logOf(file.name);
       List<String> names = listing.withId(file.id());
@@ -199,8 +242,11 @@ final class RotatedLogs {
       if (!source.lister.isInput(log)) {
         close(file);
       } else if (path != null) {
+        held.hold(path, file.id());
+        resting.add(file.id());
         judge(file, log, path, listing);
-      } else if (listing.unusable.isEmpty()) { // Or it may be among what can't be looked at.
+      } else if (listing.unusable.isEmpty()
+          && !file.goesOnIn(held.of(file.id()))) { // Or it may be among what can't be looked at.
         if (file.read.offset() < file.read.traits().length()) {
           source.goOnWithout(file.name, "was deleted before all of it had been read");
         }

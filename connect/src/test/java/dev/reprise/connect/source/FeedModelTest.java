@@ -67,6 +67,10 @@ class FeedModelTest {
       throw new AssertionError(file + " asks");
     }
 
+    default boolean bearsARestart() {
+      return true;
+    }
+
     /** Does what a sentence in `status` asks. */
     default void heed(String notice) throws IOException {}
 
@@ -135,6 +139,12 @@ class FeedModelTest {
   @ValueSource(ints = {51, 171})
   void logsThatOneTaskNeverLists(int seed) throws IOException {
     logsThatComeAndGoUnseen(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void logsThatGoWithLinesThatNoTaskHasSeen(int seed) throws IOException {
+    check(seed, "&files=*.log&repeats=rotated&replaced=new", new HastyLogs());
   }
 
   private void makeHiddenFolder() throws IOException {
@@ -355,6 +365,67 @@ class FeedModelTest {
     }
   }
 
+  /** Writes to a log and at once deletes or compresses it, under its own name or a rotated one. */
+  private final class HastyLogs implements Feed {
+    private final Map<String, List<String>> logs = new TreeMap<>();
+
+    /** The lines of those that have gone, which only their tasks' descriptors may still reach. */
+    private final List<String> gone = new ArrayList<>();
+
+    @Override
+    public void change() throws IOException {
+      String name = oneOf(List.of("a.log", "b.log", "a.log.1"));
+      List<String> its = logs.get(name);
+      if (its == null && name.endsWith(".log")) {
+        Files.createFile(in.resolve(name));
+        logs.put(name, new ArrayList<>());
+        append(name);
+      } else if (its == null && isBegun("a.log")) {
+        story.add("rotated a.log");
+        show("a.log");
+        Files.move(in.resolve("a.log"), in.resolve(name));
+        logs.put(name, logs.remove("a.log"));
+        show(name);
+      } else if (its != null && random.nextInt(3) > 0) {
+        append(name);
+      } else if (isBegun(name) && (name.endsWith(".log") || !areCommitted(its))) {
+        show(name);
+        append(name);
+        putAway(name);
+      }
+    }
+
+    private boolean isBegun(String name) {
+      return logs.containsKey(name) && areCommitted(logs.get(name).subList(0, 1));
+    }
+
+    private void putAway(String name) throws IOException {
+      story.add("put away " + name);
+      if (random.nextBoolean()) {
+        Path archive = in.resolve(name.substring(0, 5) + "." + (10 + step) + ".gz");
+        try (var out = new GZIPOutputStream(Files.newOutputStream(archive))) {
+          Files.copy(in.resolve(name), out);
+        }
+        Files.setLastModifiedTime(archive, Files.getLastModifiedTime(in.resolve(name)));
+      }
+      FileClock.deleteOnceOlder(in.resolve(name));
+      gone.addAll(logs.remove(name));
+    }
+
+    private void append(String name) throws IOException {
+      List<String> more = lines(1 + random.nextInt(6));
+      story.add("wrote " + more + " to " + name);
+      write(in.resolve(name), more);
+      logs.get(name).addAll(more);
+      written.addAll(more);
+    }
+
+    @Override
+    public boolean bearsARestart() {
+      return areCommitted(gone);
+    }
+  }
+
   /** Delivers each batch by a rename or, if it is careless, in any way that keeps the old bytes. */
   private final class Batches implements Feed {
     private final boolean careless;
@@ -523,7 +594,8 @@ class FeedModelTest {
     random = Random.from(new SplittableRandom(seed));
     try (var all = new Followers(in + "?follow=true" + options)) {
       run = all;
-      all.moves = seed < 0 ? new Random(seed) : null;
+      all.deletedFilesLast = !(feed instanceof Logs logs && logs.packs);
+      all.moves = seed < 0 && !(feed instanceof HastyLogs) ? new Random(seed) : null;
       run.objects = feed instanceof Bucket objects ? objects.bucket::open : null;
       restart();
       for (step = 1; step <= STEPS; step++) {
@@ -571,7 +643,7 @@ class FeedModelTest {
     int index = random.nextInt(run.tasks.size());
     Followers.Task task = run.tasks.get(index);
     int deed = random.nextInt(20);
-    if (deed == 0) {
+    if (deed == 0 && feed.bearsARestart()) {
       restart();
     } else if (deed < 3) {
       commit(feed);

@@ -48,6 +48,9 @@ final class Followers implements AutoCloseable {
   /** Java gives the time of writing for that of birth where a file system keeps none. */
   String birth = "creationTime";
 
+  /** Whether a file that is open can be read once it has been deleted, as on NFS it can't. */
+  boolean deletedFilesLast = true;
+
   /** Stands for the folder if it is set. */
   Supplier<Store> objects;
 
@@ -290,6 +293,7 @@ final class Followers implements AutoCloseable {
               () -> snapshots,
               level));
       source.lister.birth = birth;
+      source.keepsLogsOpen = deletedFilesLast;
       intake = new SourceIntake(source, self, snapshots, moved, idle, this::apply);
       intake.start().forEach(at -> positions.put(at.partition(), at));
     }

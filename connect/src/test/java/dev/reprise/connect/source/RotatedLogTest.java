@@ -38,10 +38,9 @@ class RotatedLogTest {
   private Followers follow(String lines, String repeats) throws IOException {
     Files.createDirectory(in.resolve("_old"));
     Files.writeString(in.resolve("app.log"), lines);
-    return new Followers(in + "?follow=true&files=*.log&repeats=" + repeats)
-        .start(1)
-        .readAll()
-        .commit();
+    var run = new Followers(in + "?follow=true&files=*.log&repeats=" + repeats);
+    run.deletedFilesLast = false; // So only archives have unread lines. See LeavingLogTest.
+    return run.start(1).readAll().commit();
   }
 
   private void rotate(String to, String newLines) throws IOException {
@@ -154,20 +153,15 @@ class RotatedLogTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"app.log.1.gz", "app.log-20270109.gz", "old/app.log.1.gz", "app.log.gz"})
-  void linesThatWereCompressedUnreadStopTheInputUntilTheyAreGivenUp(String archive)
-      throws IOException {
+  void linesThatWereCompressedUnreadAreReadFromTheArchive(String archive) throws IOException {
     Files.createDirectory(in.resolve("old"));
     try (var run = follow("1\n", "rotated")) {
       write("app.log", "2\n");
       compress("app.log", archive);
       Files.writeString(in.resolve("app.log"), "3\n");
-      assertThatThrownBy(run::commit).hasMessageContainingAll(archive, "first 2 bytes");
-      assertThatThrownBy(run.start(2)::readAll).hasMessageContaining(archive);
-
-      String url = run.url;
-      run.url += "&lost=" + FolderSource.asOption(List.of(archive));
-      run.start(1).readAll().commit().url = url;
-      assertThat(run.start(3).readAll().commit().committed).containsExactly("1", "3");
+      run.commit().readAll().commit();
+      assertThat(run.start(3).readAll().commit().committed).containsExactly("1", "2", "3");
+      assertThat(run.problem()).isEmpty();
     }
   }
 
@@ -254,7 +248,7 @@ class RotatedLogTest {
     "app.log.1.gz, cut",
     "app.log.1.gz, emptied",
     "app.log.1.gz, zeroed",
-    "_old/app.log.1.gz, sound",
+    "_old/app.log.1.gz, cut",
     "_old/yesterday, sound",
     "_old/yesterday, cut",
     "previous.gz, flipped",
@@ -348,8 +342,8 @@ class RotatedLogTest {
     try (var run = follow("1\n", "rotated")) {
       FileTime seen = Files.getLastModifiedTime(in.resolve("app.log"));
       Files.setLastModifiedTime(write("app.log", "2\n"), seen);
-      compress("app.log", "app.log.1.gz");
-      stopsUntilGivenUp(run, "app.log.1.gz");
+      compress("app.log", "previous.gz");
+      stopsUntilGivenUp(run, "previous.gz");
     }
   }
 
@@ -539,15 +533,15 @@ class RotatedLogTest {
   void aStopSaysWhatWasReadOfEachArchive() throws IOException {
     try (var run = follow("1\n", "rotated")) {
       write("app.log", "2\n");
-      compress("app.log", "app.log.2.gz");
+      compress("app.log", "previous.gz");
       write("app.log", "3\n");
       compress("app.log", "app.log.1.gz");
       write("app.log", "4\n");
       assertThatThrownBy(run::commit)
           .message()
-          .matches("app.log.1.gz [^;]*has read; app.log.2.gz [^;]*first 2 bytes.*");
+          .matches("app.log.1.gz [^;]*has read; previous.gz [^;]*first 2 bytes.*");
       FileClock.deleteOnceOlder(in.resolve("app.log.1.gz"));
-      FileClock.deleteOnceOlder(in.resolve("app.log.2.gz"));
+      FileClock.deleteOnceOlder(in.resolve("previous.gz"));
       write("rest.log", "2\n3\n");
       assertThat(run.start(2).readAll().commit().committed)
           .containsExactlyInAnyOrder("1", "2", "3", "4");
@@ -584,6 +578,18 @@ class RotatedLogTest {
     }
   }
 
+  @Test
+  void declaringLogsAnswersForOneThatWasRotated() throws IOException {
+    try (var run = follow("100\n", "ask")) {
+      rotate("app.log.1", "1\n3\n");
+      assertThat(run.readAll().commit().questions()).containsOnlyKeys("app.log");
+      run.url = run.url.replace("=ask", "=rotated");
+      write("app.log.1", "2\n");
+      assertThat(run.start(2).readAll().commit().readAll().commit().committed)
+          .containsExactlyInAnyOrder("100", "1", "2", "3");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLogThatIsCopiedAndTruncatedIsReadAnewUnlessItsCopyHasMore(boolean more) throws IOException {
@@ -611,12 +617,12 @@ class RotatedLogTest {
       write("app.log", "2\n");
       var _ = onlyListed ? run.commit() : run.readAll();
       write("app.log", "3\n");
-      compress("app.log", "app.log.1.gz");
+      compress("app.log", "previous.gz");
       write("app.log", "4\n");
       assertThatThrownBy(run.start(2)::readAll)
-          .hasMessageContainingAll("app.log.1.gz", "first 2 bytes", "lost=app.log.1.gz,app.log ");
+          .hasMessageContainingAll("previous.gz", "first 2 bytes", "lost=previous.gz,app.log ");
       write("rest.log", "2\n3\n");
-      run.url += "&lost=app.log.1.gz,app.log";
+      run.url += "&lost=previous.gz,app.log";
       assertThat(run.start(1).readAll().commit().committed)
           .containsExactlyInAnyOrder("1", "2", "3", "4");
     }
