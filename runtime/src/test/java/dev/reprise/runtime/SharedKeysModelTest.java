@@ -19,6 +19,7 @@ import dev.reprise.connect.sink.OutgoingPart;
 import dev.reprise.connect.sink.PublishingErrand;
 import dev.reprise.connect.sink.PublishingNodes;
 import dev.reprise.connect.sink.StagedOutput;
+import dev.reprise.fixtures.KnownBug;
 import dev.reprise.store.Json;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.StoredObject;
@@ -313,6 +314,34 @@ class SharedKeysModelTest {
     }
 
     assertThat(table.values).containsExactly(Map.entry("k", new Row("k", 19, false)));
+  }
+
+  /** With one task the timers fire in order of time, so that of the first record comes last. */
+  @Test
+  void theLatestOfSeveralTasksTimersShouldWin(@TempDir Path in) throws Exception {
+    PipelineDefinition delayed =
+        pipeline ->
+            pipeline
+                .read("in", Integer.class)
+                .eventTime(it -> it, Duration.ZERO)
+                .keyBy(Integer.class, it -> it)
+                .process(
+                    "wait",
+                    Long.class,
+                    Row.class,
+                    (it, state, _) -> state.wakeAt(200 - it),
+                    (key, _, out) -> out.emit(new Row("k", key, false)))
+                .writeTo("out", Format.<Row>rows().key("key"));
+    Files.write(in.resolve("p"), IntStream.range(0, 20).mapToObj(it -> "" + it).toList());
+    try (var run = new LocalPipeline(delayed, in.toString())) {
+      run.output = URL;
+      run.start(4);
+      run.until("all is read", run::isDrained);
+      run.commit();
+      publish(run);
+    }
+    assertThat(table.values).containsOnlyKeys("k");
+    KnownBug.breaks(() -> assertThat(table.values).containsValue(new Row("k", 0, false)));
   }
 
   private static List<Write> draw(Random random, Path folder) throws IOException {

@@ -26,6 +26,7 @@ final class RowBatches {
   private final RowLoader loader;
   private final SeenKeys seen;
   private final Refusal refusal;
+  private boolean rewinds;
 
   RowBatches(OwnTables own, RowLoader loader, SeenKeys seen, Refusal refusal) throws SQLException {
     connection = own.connection();
@@ -40,6 +41,7 @@ final class RowBatches {
   /** Rows stream through, and are held in memory only to find one that is refused. */
   void load(List<List<Sink.Part>> epochs) throws SQLException, IOException {
     int usual = connection.getNetworkTimeout();
+    rewinds = epochs.getFirst().getFirst().rewinds();
     for (int to = 0; to < epochs.size(); ) {
       int from = to;
       long rows = 0;
@@ -101,7 +103,7 @@ final class RowBatches {
     if (loader.tryToLoad(lastRows(batch), true) != null
         && (loader.followsTriggers || !loader.metUnforeseenKey)) {
       for (Epoch epoch : batch) {
-        new RowSieve(connection, loader, onRefusal, epoch).load();
+        new RowSieve(connection, loader, onRefusal, epoch, rewinds).load();
       }
     }
   }

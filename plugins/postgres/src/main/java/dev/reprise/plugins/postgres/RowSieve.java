@@ -1,7 +1,6 @@
 package dev.reprise.plugins.postgres;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.TableRow;
 import java.io.IOException;
 import java.sql.Connection;
@@ -36,6 +35,7 @@ final class RowSieve {
   private final RowLoader loader;
   private final RowBatches.Refusal refusal;
   private final Spellings.Epoch epoch;
+  private final boolean rewinds;
   private final List<TableRow> held = new ArrayList<>();
   private long heldBytes;
 
@@ -59,7 +59,12 @@ final class RowSieve {
   private final SequencedMap<@Nullable String, TableRow> waiting = new LinkedHashMap<>();
 
   RowSieve(
-      Connection connection, RowLoader loader, RowBatches.Refusal refusal, Spellings.Epoch epoch) {
+      Connection connection,
+      RowLoader loader,
+      RowBatches.Refusal refusal,
+      Spellings.Epoch epoch,
+      boolean rewinds) {
+    this.rewinds = rewinds;
     this.connection = connection;
     this.loader = loader;
     this.refusal = refusal;
@@ -208,12 +213,27 @@ final class RowSieve {
     }
   }
 
+  /** A rewind has only each key's earlier row, and not the steps by which values were swapped. */
   private boolean replaceTogether() throws SQLException, IOException {
     List<TableRow> rows =
-        stillWaiting(false).stream().filter(it -> outlived.containsKey(it.key())).toList();
+        stillWaiting(false).stream()
+            .filter(it -> rewinds || outlived.containsKey(it.key()))
+            .toList();
     return replace(
-            rows.stream().map(it -> requireNonNull(outlived.get(it.key()))).toList(), each(rows))
+            rows.stream().map(it -> outlived.getOrDefault(it.key(), deletionOf(it))).toList(),
+            each(rows))
         && waiting.keySet().removeAll(rows.stream().map(TableRow::key).collect(Collectors.toSet()));
+  }
+
+  private TableRow deletionOf(TableRow row) {
+    RowSchema schema = loader.fit.schema();
+    List<@Nullable Object> key = new ArrayList<>(row.values());
+    for (int i = 0; i < key.size(); i++) {
+      if (!schema.key().contains(schema.columns().get(i).name())) {
+        key.set(i, null);
+      }
+    }
+    return new TableRow(TableRow.Change.DELETE, row.id(), row.key(), key);
   }
 
   /**

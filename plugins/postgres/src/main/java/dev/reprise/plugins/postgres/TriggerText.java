@@ -13,9 +13,11 @@ import java.util.regex.Pattern;
  * and never chooses a row.
  *
  * @param statements in lower case, with no comments or quotation marks
- * @param foreign the code and the arguments of each trigger that is not in PL/pgSQL
+ * @param foreign the code and the arguments of each trigger that is not in PL/pgSQL. PostgreSQL's
+ *     own for text search write only their first argument, so the others are left out
+ * @param readers the names of procedures, none of which gives an argument back
  */
-record TriggerText(List<String> statements, List<String> foreign) {
+record TriggerText(List<String> statements, List<String> foreign, List<String> readers) {
   private static final String IS_READABLE =
       "prolang IN (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')";
 
@@ -25,6 +27,10 @@ record TriggerText(List<String> statements, List<String> foreign) {
   /** The end of a statement that returns nothing but the new row, the old one or none. */
   private static final String PLAIN_RETURN =
       "\\breturn\\b(?>[\\s(),=<>!]|'[^']*'|(new|old|null|coalesce|case|when|then|else|end|in|tg_op)\\b)*+$";
+
+  /** The condition of a branch of {@code CASE}, which can't change what is returned. */
+  private static final String CONDITION =
+      "\\bwhen\\b(?>'[^']*'|(?!\\b(case|then|return)\\b)[^'])*+then\\b";
 
   static TriggerText of(Connection connection, PostgresTable table) throws SQLException {
     return new TriggerText(
@@ -40,10 +46,19 @@ record TriggerText(List<String> statements, List<String> foreign) {
             .toList(),
         Sql.texts(
             connection,
-            "SELECT lower(prosrc || ' ' || replace(encode(tgargs, 'escape'), '\\000', ' ')) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE %s AND NOT %s"
+            """
+            SELECT lower(CASE WHEN prosrc IN ('tsvector_update_trigger_byid', 'tsvector_update_trigger_bycolumn')
+              THEN split_part(encode(tgargs, 'escape'), '\\000', 1)
+              ELSE prosrc || ' ' || replace(encode(tgargs, 'escape'), '\\000', ' ') END)
+            FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE %s AND NOT %s\
+            """
                 .formatted(KeyForms.SEES_NEW_ROWS, IS_READABLE),
             table.oid(),
-            table.oid()));
+            table.oid()),
+        Sql.texts(
+            connection,
+            "SELECT lower(proname) FROM pg_proc WHERE prokind = 'p' GROUP BY 1 HAVING NOT"
+                + " bool_or(coalesce(proargmodes && '{o,b}', false))"));
   }
 
   private static String field(Column column) {
@@ -106,10 +121,18 @@ record TriggerText(List<String> statements, List<String> foreign) {
     return foreign.stream().anyMatch(it -> has(it, "(?<!\\w)" + name(column)))
         || statements.stream()
             .anyMatch(it ->
-                has(it, indirect)
+                has(withoutCallsThatOnlyRead(it), indirect)
                     || has(
-                        it.replaceAll(PLAIN_RETURN, "").replaceAll("'[^']*'", ""),
+                        it.replaceAll(CONDITION, "when then")
+                            .replaceAll(PLAIN_RETURN, "")
+                            .replaceAll("'[^']*'", ""),
                         "(^|\\b(begin|then|else|loop))\\s*return\\b"));
+  }
+
+  private String withoutCallsThatOnlyRead(String statement) {
+    return Pattern.compile("\\bcall\\s+(?:\\w+\\.)?(\\w+)\\s*\\(")
+        .matcher(statement)
+        .replaceAll(it -> readers.contains(it.group(1)) ? "perform (" : "$0");
   }
 
   /** Whether they read the column and then set it, beyond changing its case or outer spaces. */

@@ -478,6 +478,27 @@ class PostgresSinkTest {
   }
 
   @Test
+  void aRewindSwapsUniqueValuesBackInOneStep() throws IOException {
+    server.sql("CREATE TABLE t (id int PRIMARY KEY, name text UNIQUE)");
+    server.sql("INSERT INTO t VALUES (1, 'b'), (2, 'a')");
+    var schema =
+        new RowSchema(
+            List.of(
+                new RowSchema.Field("id", RowSchema.Type.of(RowSchema.TypeName.INT), false),
+                new RowSchema.Field("name", RowSchema.Type.of(RowSchema.TypeName.STRING), true)),
+            List.of("id"));
+    List<TableRow> earlier =
+        List.of(
+            new TableRow(TableRow.Change.UPSERT, "1", "1", List.of(1, "a")),
+            new TableRow(TableRow.Change.UPSERT, "2", "2", List.of(2, "b")));
+    var part = new RandomSpellingsTest.Rows(schema, earlier, true);
+    try (Sink sink = sink("t")) {
+      sink.publish(new Sink.Output("p-1", 1, Instant.EPOCH, List.of(part)));
+    }
+    assertThat(server.sql("TABLE t ORDER BY id")).containsExactly("1|a", "2|b");
+  }
+
+  @Test
   void anEpochOfSeveralBatchesEndsWithEachKeysLastRow() throws IOException {
     server.sql("CREATE TABLE t (id int PRIMARY KEY, name text)");
     publish(

@@ -123,7 +123,11 @@ class RandomSpellingsTest {
   private record Held(int value, String writer, Set<String> writers) {}
 
   /** Its last rows are only each key's last, as a staged part's are. */
-  record Rows(RowSchema schema, List<TableRow> rows) implements Sink.Part {
+  record Rows(RowSchema schema, List<TableRow> rows, boolean rewinds) implements Sink.Part {
+    Rows(RowSchema schema, List<TableRow> rows) {
+      this(schema, rows, false);
+    }
+
     @Override
     public String name() {
       return "part";

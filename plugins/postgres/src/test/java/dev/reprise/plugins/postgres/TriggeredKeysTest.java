@@ -67,6 +67,8 @@ class TriggeredKeysTest {
         CREATE TABLE u PARTITION OF t DEFAULT;
         CREATE FUNCTION tidy(r t) RETURNS t LANGUAGE plpgsql
           AS $$BEGIN r.k = 'x' || r.k; RETURN r; END$$;
+        CREATE PROCEDURE note(k text) LANGUAGE plpgsql AS $$BEGIN END$$;
+        CREATE PROCEDURE prefix(INOUT k text) LANGUAGE plpgsql AS $$BEGIN k = 'x' || k; END$$;
         CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$;
         CREATE TRIGGER f BEFORE INSERT ON %s FOR EACH ROW EXECUTE FUNCTION f()
         """
@@ -207,6 +209,8 @@ class TriggeredKeysTest {
         "NEW = tidy(NEW)",
         "SELECT * INTO NEW FROM tidy(NEW)",
         "RETURN tidy(NEW)",
+        "RETURN CASE WHEN NEW.v > 0 THEN tidy(NEW) END",
+        "CALL prefix(NEW.k)",
         "NEW.k = (tidy(NEW)).k",
         "DECLARE r t = NEW; BEGIN r.k = 'x' || r.k; RETURN r; END",
         "DECLARE r ALIAS FOR NEW; BEGIN r.k = 'x' || r.k; END",
@@ -232,6 +236,8 @@ class TriggeredKeysTest {
             + " END IF",
         "SELECT NEW.v INTO NEW.v FROM pg_am WHERE NEW.k = NEW.k LIMIT 1",
         "IF NEW.k IS NULL THEN NEW.k = 'none'; END IF",
+        "CALL note(NEW.k)",
+        "RETURN CASE WHEN NEW.v > 0 THEN NEW END",
         "NEW.v = length(to_jsonb(NEW)::text) * 0 + NEW.v; RETURN coalesce(NEW, OLD)",
         "RETURN CASE WHEN TG_OP = 'DELETE' THEN OLD ELSE NEW END",
         "IF NEW.k = 'none' THEN RAISE 'bad key %', NEW.k; END IF",
@@ -241,6 +247,18 @@ class TriggeredKeysTest {
     create("t", trigger);
     server.sql("INSERT INTO t VALUES ('a', 0, 1)");
     assertThat(publish(row("b", 0, null))).containsExactly("a|0|1");
+  }
+
+  @Test
+  void soDoesOneThatIndexesTheKeyForTextSearch() throws IOException {
+    create("t", "NULL");
+    server.sql(
+        """
+        ALTER TABLE t ADD words tsvector; INSERT INTO t VALUES ('a', 0, 1);
+        CREATE TRIGGER search BEFORE INSERT ON t FOR EACH ROW
+          EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', k)
+        """);
+    assertThat(publish(row("b", 0, null))).hasSize(1);
   }
 
   /** Each change is an epoch, which writes a key or with a minus deletes it. */
