@@ -29,7 +29,7 @@ The guide's recipe for an overlap was wrong, by reading, since a filter does not
 
 ## Not tried
 
-- A fork, or a renamed output, does not notice that its table has lost its parent's commits.
+- A renamed output may not notice that its table has lost commits. A fork now does, as `RewindIT.aForkStopsAtATableThatHasLostItsParentsLastEpoch` shows.
 - Each task of an Iceberg input keeps a connection to the catalog.
 - Setting thousands of rows aside is slow, and so is a very large batch on a task with many partitions.
 - `start=group` trusts another client's leader epoch. A wrong one would stop the input.

@@ -11,3 +11,5 @@
 **Test.** `PoolerTest`.
 
 **What failed on the way.** The first fix refused every pooler, by a setting that it started the connection with. The check of PostgreSQL, a model, found that session mode had worked in 0.6.0. The process id in the handshake can't decide alone, since proxies that don't pool change that too.
+
+**A busy pooler.** The chance was real. With three sessions and two busy clients, PgBouncer passed 2 of 200 connections, whose settings then reached the others. The check now takes 16 rounds, and only behind a proxy. `PoolerTest.aBusyPoolerIsRefusedEachTime` is that trial. It is still a matter of chance, but one of about a hundredth for each round.

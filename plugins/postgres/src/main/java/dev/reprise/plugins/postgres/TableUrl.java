@@ -18,6 +18,9 @@ import org.postgresql.PGProperty;
 
 /** A table, and how to reach its database. */
 final class TableUrl {
+  /** A busy pooler passed one round in a hundred by chance. */
+  private static final int POOLER_ROUNDS = 16;
+
   /**
    * No statement is kept on the server. Behind a pooler its name may be another client's, and it
    * would keep its parameters' types when a column's changed.
@@ -133,9 +136,14 @@ final class TableUrl {
       return false;
     }
     try (Connection other = connect(defaults)) {
-      return processOf(connection) != own
-          || processOf(other) == own
-          || processOf(connection) != own;
+      for (int round = 0; round < POOLER_ROUNDS; round++) {
+        if (processOf(connection) != own
+            || processOf(other) == own
+            || processOf(connection) != own) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 

@@ -18,6 +18,9 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +116,43 @@ class PoolerTest {
     try (Connection own = ChangeSource.connect(new TableUrl(address), Map.of())) {
       assertThat(Sql.texts(own, "SHOW intervalstyle")).containsExactly("iso_8601");
     }
+  }
+
+  /** Other clients hold sessions for moments, so two connections may each seem to keep one. */
+  @Test
+  void aBusyPoolerIsRefusedEachTime() throws Exception {
+    var address =
+        new Address("127.0.0.1:" + port + "/crowded/t", Map.of("user", "postgres"), "p", "t");
+    var over = new AtomicBoolean();
+    Callable<Boolean> neighbour =
+        () -> {
+          String url = "jdbc:postgresql://127.0.0.1:" + port + "/crowded";
+          try (var other = DriverManager.getConnection(url + "?user=postgres&prepareThreshold=0")) {
+            while (!over.get()) {
+              Sql.run(other, "SELECT pg_sleep(random() / 1000)");
+            }
+          }
+          return true;
+        };
+    int passed = 0;
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var neighbours = List.of(threads.submit(neighbour), threads.submit(neighbour));
+      try {
+        for (int tries = 0; tries < 200; tries++) {
+          try (Connection _ = ChangeSource.connect(new TableUrl(address), Map.of())) {
+            passed++;
+          } catch (IllegalArgumentException refusal) {
+            assertThat(refusal).hasMessageContaining("is a pooler");
+          }
+        }
+      } finally {
+        over.set(true);
+      }
+      for (var each : neighbours) {
+        each.get();
+      }
+    }
+    assertThat(passed).isZero();
   }
 
   @Test
