@@ -33,3 +33,8 @@ The rest was only reasoned. A truncation may give the file other blocks, but so 
 ## Release 0.7.0
 
 A feed now [declares](../declared-feeds.md) whether its files are batches or logs, and a file in doubt asks.
+
+## Release 0.8.0
+
+The row stays for the default, `repeats=ask`. `faults/known/wild/batch-overwritten-in-place-loses-its-start.sh` writes `a` and `b` over `a`, with no truncation. An append of `b` leaves the same inode, birth, length, bytes and time, and the same open descriptor reads the same bytes from both. So [keeping the file open](log-deleted-with-unseen-lines.md) shows nothing here. One history is owed `a` twice, and the other once.
+Only asking at every file's first growth would lose nothing. That would stop each healthy log under the default, whose declaration is that files may grow. `repeats=new` is that question, asked for good.

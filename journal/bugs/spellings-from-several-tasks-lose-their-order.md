@@ -20,6 +20,6 @@ The bound of eight was a bug of its own, which a tester, a model, showed: with 2
 
 **Fix.** For an output that is neither a topic nor a folder, a part has a position for every line. The lines of rows with several spellings then reach the sink as one extra part, by rank, in rounds of 32 MiB. So tasks that take turns cost no round. A topic goes back to the last value and deletion of each key.
 
-**Test.** The same test with 40 lines of each spelling.
+**Test.** The same test, with that history for each row.
 
 **Cost.** About 12 bytes are staged for each line of such a table, if several tasks may write one key, and the leader goes through them. It holds about 50 bytes for each line of a row with several spellings.

@@ -251,8 +251,8 @@ class SharedKeysModelTest {
    * order.
    */
   @ParameterizedTest
-  @ValueSource(ints = {6, 40})
-  void aRowsSpellingsComeInTheOrderInWhichTheyWereRead(int each, @TempDir Path in)
+  @ValueSource(booleans = {false, true})
+  void aRowsSpellingsComeInTheOrderInWhichTheyWereRead(boolean busy, @TempDir Path in)
       throws Exception {
     spellings = Spellings.NOTED;
     var random = new Random(1);
@@ -260,16 +260,19 @@ class SharedKeysModelTest {
     List<String> lines = new ArrayList<>();
     for (int row = 0; row < 300; row++) {
       List<Write> writes = new ArrayList<>();
-      for (int i = 0; i < 3 * each; i++) {
-        String key = List.of("ab", "Ab", "AB").get(i / each) + row;
-        writes.add(
-            new Write(
-                random.nextInt(each > 6 ? 3 : 50),
-                key,
-                3 * each * row + i,
-                i % (each > 6 ? 20 : 2) == 0));
+      for (int i = 0; i < 18; i++) {
+        String key = List.of("ab", "Ab", "AB").get(i / 6) + row;
+        writes.add(new Write(random.nextInt(50), key, 18 * row + i, i % 2 == 0));
       }
       Collections.shuffle(writes, random);
+      if (busy) { // Whether the last deletion takes effect depends on the other's first line.
+        writes.clear();
+        for (int i = 0; i < 24; i++) {
+          boolean capital = i == 0 || i == 2 || i == 23;
+          String key = (capital ? "Ab" : "ab") + row;
+          writes.add(new Write(2 * row + (capital ? 1 : 0), key, 24 * row + i, capital && i > 0));
+        }
+      }
       writes.forEach(it -> right.put("" + it.value, it.key, it.deletes ? null : it.value));
       lines.add(Json.MAPPER.writeValueAsString(new Writes(writes)));
     }
