@@ -263,9 +263,14 @@ final class FolderWatch {
     return answers.feed() == Feed.BATCHES && !source.remote;
   }
 
-  /** Whether its owner says that a file stands for the one which a step back must read again. */
+  /**
+   * Whether a file stands for one that a stop has asked for: by its owner's word after a step back,
+   * or since the last was spoilt in place.
+   */
   boolean isPutBack(String name) {
-    return !started && answers.putBack().contains(name) && seen.owedAfterStepBack(name) != null;
+    return !started
+        && ((answers.putBack().contains(name) && seen.owedAfterStepBack(name) != null)
+            || (!repeatsAreNew() && seen.sawChanged(name)));
   }
 
   /** Whether the listing shows each change of an object. Any thread may ask. */

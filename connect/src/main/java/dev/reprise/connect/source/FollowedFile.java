@@ -231,10 +231,22 @@ final class FollowedFile extends FileReader {
     return gaveRecords() && hasReachedItsEnd() && read.isLastIn(folder, name);
   }
 
-  /** If repeats are new, the next attempt must not take the same bytes for the same records. */
+  /**
+   * If repeats are new, the next attempt must not take the same bytes for the same records.
+   * Otherwise it must, in a file that was spoilt in place, since the operator is asked for those.
+   */
   void noteChanged() throws IOException {
-    if (watch.repeatsAreNew() && gaveRecords()) {
+    if (gaveRecords() && (watch.repeatsAreNew() || isInPlace())) {
       watch.seen.changed(name);
+    }
+  }
+
+  private boolean isInPlace() throws IOException {
+    try {
+      return !source.remote
+          && !source.isAnotherFile(name, read.traits(), source.lister.entryNow(name), false);
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 

@@ -55,7 +55,7 @@ final class OwedFiles {
         }
         FileTraits undone = seen.owedAfterRollback(name);
         if (answers.replaced() != FileAnswers.Replaced.GROWN
-            && (answers.alwaysNew() || mayBeLongerBatch(name, undone))
+            && (answers.alwaysNew() || (!seen.sawChanged(name) && mayBeLongerBatch(name, undone)))
             && hasSuccessor(name, undone)) {
           succeeded.add(name);
         }

@@ -11,6 +11,8 @@ import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
@@ -403,5 +405,28 @@ class ReplacedFileTest {
         task.read(partition, lines);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, ''", "true, 3", "false, ''", "false, 3"})
+  void aCopyThatIsPutBackAfterATruncationIsReadOnOnce(boolean committed, String more)
+      throws IOException {
+    Path file = Files.writeString(root.resolve("a"), "1\n");
+    run = new Followers(root + "?follow=true").start(1).readAll().commit();
+    Files.writeString(file, "2\n", StandardOpenOption.APPEND);
+    var _ = committed ? run.readAll().commit() : run.readAll();
+    Files.writeString(file, "");
+    assertThatThrownBy(run::readAll).hasMessageContaining("put it back");
+    assertThatThrownBy(run.start(2)::readAll).hasMessageContaining("put it back");
+
+    String whole = "1\n2\n" + (more.isEmpty() ? "" : more + "\n");
+    Files.move(
+        Files.writeString(root.resolve(".copy"), whole), file, StandardCopyOption.ATOMIC_MOVE);
+    assertThat(run.start(1).readAll().commit().committed).isEqualTo(whole.lines().toList());
+    assertThat(run.questions()).isEmpty();
+
+    Files.move(
+        Files.writeString(root.resolve(".copy"), whole), file, StandardCopyOption.ATOMIC_MOVE);
+    assertThat(run.start(1).readAll().commit().questions()).containsOnlyKeys("a");
   }
 }
