@@ -45,9 +45,9 @@ public record KeptFiles(Store folder, String pipeline) {
     return files.isEmpty()
         ? null
         : ("can't tell whether a reader took %s%s from %s as the leader changed, or it was lost"
-               + " before it appeared. The output goes on, and keeps each such file there as"
-               + " %sFILE%s. If a reader has had the file, delete that. If not, move it to the"
-               + " file's name")
+                + " before it appeared. The output goes on, and keeps each such file there as"
+                + " %sFILE%s. If a reader has had the file, delete that. If not, move it to the"
+                + " file's name")
             .formatted(
                 String.join(", ", files.stream().limit(NAMED).toList()),
                 files.size() > NAMED ? " and %d more".formatted(files.size() - NAMED) : "",
