@@ -164,4 +164,17 @@ State that is sent as the span ends waits gL/r − L for them. If the span ends 
 Ours keeps up until L is E/12. So between that and a sixth, a cleverer sender might do better, and beyond a sixth none can. A smaller r only lowers these figures.
 With g of 4.5 MB/s, L of 300 ms and r of 200 kB/s, the delay is 6.45 s, or 4.45 s at best, against 4 s for epochs of 2 s.
 
-The argument does not cover a store whose writes are slow while its reads are quick. A sender could read all the time, and so notice a narrow link long before a write would show it. That is [an open bug](upload-budget.md#what-the-fourth-landing-left-open).
+The argument does not cover a store whose writes are slow while its reads are quick. A node now [reads behind its logs](receipts-for-logs.md), so L is the time of a read.
+
+## Some least rate must be assumed
+
+The fourth promise keeps one condition: the link still carries a least rate. **No recorder that ever records can do without one.**
+
+Assume that logs and commits share a link which carries bytes in the order that it accepts them, can't be told to drop them, and may slow down to any rate r without notice. A proxy or a router with a deep queue is such a link.
+Compare a run with the same run without capture. A recorder must at some time hand the link B bytes of a log, with B above 0. Let the rate fall to r just then. The recorder has seen the same past as on a link that stays wide, so it can't have acted otherwise.
+The next commit's request is sent within an epoch E, and crosses at least B/r − E later than it would without capture. That passes 2E for every r below B/3E.
+
+It is not enough that the link still carries state and output, which are S bytes an epoch. That gives only r ≥ S/E, so B could be at most 3S. Bytes leave that count only when an answer shows that they have crossed, which takes L.
+So such a recorder logs at most 3S/L a second. S is a few kB for a pipeline that reads much and writes little, which could then not be recorded even on a healthy store.
+
+The proof shows that a least rate is needed, and not which. That ours is 200 kB/s, or a 20th of the logs' rate, is a choice. It does not depend on the length of an epoch. A directory store gets each object whole, so its disk must write one, usually of 128 KiB, in two epochs.

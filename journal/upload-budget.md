@@ -1,5 +1,7 @@
 # One budget for logs in flight
 
+Release 0.8.0 split this budget in two, and mended the two bugs at the end of this page with [receipts](receipts-for-logs.md).
+
 ## The problem
 
 [Each bug of the uploads](upload-back-off.md) had added a rule: a window, a hold, a rest, a probe, an allowance, and an exemption for bounded input. A log had to pass seven conditions, and three bugs were open:

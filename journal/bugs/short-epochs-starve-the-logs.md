@@ -2,6 +2,8 @@
 
 **Fixed** by counting shorter epochs as 2 s, at the cost in the table below. The test is `UploadScheduleTest.logsKeepUpWithAStoreWhoseAnswersVaryAndWhoseConnectionsAreSlow`.
 
+That fix broke the fourth promise, and [receipts](../receipts-for-logs.md) have replaced it.
+
 **Symptom.** One node logged 193 MB in 16 s and wrote little else, to a store that took 20 to 50 ms a request. With a freshness of 500 ms, or epochs of 50 or 250 ms, about 50 MB landed. Release 0.6.0 landed all. With a freshness of 1 s, both did.
 A node goes by its shortest epoch, so one such pipeline holds back its neighbours' logs too.
 

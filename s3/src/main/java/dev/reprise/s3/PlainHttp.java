@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Pace;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.net.InetAddress;
@@ -100,9 +101,7 @@ final class PlainHttp {
       throws IOException {
     try {
       socket.send(head);
-      for (ByteBuffer buffer : content) {
-        socket.send(buffer);
-      }
+      Pace.send(socket::send, content);
     } catch (SocketTimeoutException e) {
       throw e;
     } catch (IOException e) {

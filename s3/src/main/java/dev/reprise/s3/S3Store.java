@@ -142,12 +142,13 @@ final class S3Store implements Deferring {
 
   private static SdkHttpClient pool(Duration patience) {
     return TlsUploads.over(
-        Apache5HttpClient.builder()
-            .maxConnections(4096)
-            .connectionTimeout(patience.dividedBy(4))
-            .socketTimeout(patience)
-            .expectContinueEnabled(false)
-            .build(),
+        new PacedClient(
+            Apache5HttpClient.builder()
+                .maxConnections(4096)
+                .connectionTimeout(patience.dividedBy(4))
+                .socketTimeout(patience)
+                .expectContinueEnabled(false)
+                .build()),
         patience);
   }
 

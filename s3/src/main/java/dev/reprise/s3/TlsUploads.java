@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Pace;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
@@ -120,9 +121,7 @@ final class TlsUploads implements SdkHttpClient {
       abortable = Abort.by(socket::hangUp);
       try {
         socket.write(ISO_8859_1.encode(head(request)));
-        for (ByteBuffer buffer : content) {
-          socket.write(buffer);
-        }
+        Pace.send(socket::write, content);
       } catch (SocketTimeoutException e) {
         throw e;
       } catch (IOException e) {

@@ -4,6 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import java.util.Random;
+import java.util.ArrayList;
+import java.io.ByteArrayOutputStream;
+import dev.reprise.store.Pace;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.reprise.fixtures.FreePorts;
@@ -90,6 +97,60 @@ class S3FaultsTest {
           .isInstanceOf(IOException.class);
     }
     assertThat(script).isEmpty();
+  }
+
+  /** The larger one goes round the SDK, once the server has refused a wrong checksum. */
+  @ParameterizedTest
+  @ValueSource(ints = {100_000, 400_000})
+  void aPacedWriteReachesTheServerAPartAtATime(int length) throws IOException {
+    int part = length / 4;
+    var received = new CompletableFuture<byte[]>();
+    var begun = new CompletableFuture<Void>();
+    if (length > S3Writer.ZERO_COPY_BYTES && PlainHttp.AVAILABLE) {
+      replies(error(400, "BadDigest"));
+    }
+    replies(exchange -> {
+      var body = new ByteArrayOutputStream();
+      body.write(exchange.getRequestBody().readNBytes(part / 2));
+      begun.complete(null);
+      exchange.getRequestBody().transferTo(body);
+      received.complete(body.toByteArray());
+      reply(200, "").handle(exchange);
+    });
+    List<Long> unsentAtEachWait = new ArrayList<>();
+    var parts =
+        new Pace.Parts() {
+          @Override
+          public long first() {
+            unsentAtEachWait.add((long) length);
+            return part;
+          }
+
+          @Override
+          public long next(long unsent) {
+            begun.join();
+            unsentAtEachWait.add(unsent);
+            return part;
+          }
+
+          @Override
+          public void sent() {
+            unsentAtEachWait.add(0L);
+          }
+        };
+    byte[] content = new byte[length];
+    new Random(1).nextBytes(content);
+
+    Pace.call(
+        length,
+        parts,
+        () -> {
+          store.put("log", ByteBuffer.wrap(content, 0, 7), ByteBuffer.wrap(content, 7, length - 7));
+          return true;
+        });
+
+    assertThat(unsentAtEachWait).containsExactly(4L * part, 3L * part, 2L * part, 1L * part, 0L);
+    assertThat(received.join()).isEqualTo(content);
   }
 
   @Test

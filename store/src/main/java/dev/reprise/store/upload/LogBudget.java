@@ -1,35 +1,18 @@
 package dev.reprise.store.upload;
 
 /**
- * How many bytes of logs a node may have in flight. The link can narrow at any moment, and what the
- * network has accepted by then can't be taken back, so it delays the next commit.
+ * How many bytes of logs a node may have under way, from their first byte to the store's answer.
+ * Those that a {@link LogWindow} no longer counts can be aborted, but share the link until they are.
  *
- * <p>The budget rests at the <em>safe</em> bytes, which any link that carries state and output
- * drains within an epoch. While logs queue, each one that lands adds its size. That goes on up to a
- * fixed rate's worth of an epoch or, while logs land in a small part of an epoch, up to what the
- * node logs in that part. Not thread-safe.
+ * <p>The budget rests at the <em>safe</em> bytes. While logs wait for it, each one that lands
+ * promptly adds its size, and any other takes that much back. Not thread-safe.
  */
 final class LogBudget {
   /** Smaller objects would cost more in requests than they could save in delay. */
   static final long LEAST_BYTES = 128 << 10;
 
   /** The safe bytes of each second of an epoch, if state and output come to less. */
-  private static final long SAFE_BYTES_A_SECOND = 64 << 10;
-
-  /** What may be in flight for each second of an epoch, however far the store is. */
-  private static final long MOST_BYTES_A_SECOND = 256 << 10;
-
-  /** What a commit takes beyond half an epoch counts so many times, or hardly a log would land. */
-  private static final int SLOW_COMMIT_WEIGHT = 3;
-
-  /** What is logged in this part of an epoch drains in two, on a link with a 20th of its rate. */
-  private static final int PROMPT_PART = 12;
-
-  /** Shorter epochs count as this long, or no write to an ordinary store would be prompt. */
-  private static final double SHORTEST_EPOCH = 2;
-
-  /** A large log takes a while on one connection, however wide the link is. */
-  private static final double CONNECTION_BYTES_A_SECOND = 64 << 20;
+  static final long SAFE_BYTES_A_SECOND = 64 << 10;
 
   /** The manifest names each object, and sweeps list it, for as long as it is retained. */
   private static final int MOST_OBJECTS_A_SECOND = 48;
@@ -43,14 +26,6 @@ final class LogBudget {
 
   private double landedAt = Double.NEGATIVE_INFINITY;
 
-  /** The bytes that have been logged within about a second before {@link #loggedAt}. */
-  private double loggedBytes;
-
-  private double loggedAt = Double.NEGATIVE_INFINITY;
-
-  /** The most of those. It fades only while no log queues, so that a backlog drains to its end. */
-  private double logBytesASecond;
-
   /** For how long small logs have queued, and have each taken longer than a usual commit. */
   private double stuckSeconds;
 
@@ -63,12 +38,6 @@ final class LogBudget {
     bytes = resting ? safeBytes : bytes;
   }
 
-  void logged(long logBytes, double now) {
-    loggedBytes = loggedBytes * Math.exp(loggedAt - now) + logBytes;
-    loggedAt = now;
-    logBytesASecond = Math.max(logBytesASecond, loggedBytes);
-  }
-
   /** One object may always go, whatever its size. */
   long bytes() {
     return bytes;
@@ -79,10 +48,10 @@ final class LogBudget {
   }
 
   /** The most bytes of a new object. Each costs a request, so it takes all that is safe. */
-  long objectBytes() {
-    long few =
-        Math.max(bytes / UploadSchedule.LOG_SLOTS, (long) landedBytes / MOST_OBJECTS_A_SECOND);
-    return Math.max(Math.min(bytes, safeBytes), few);
+  long objectBytes(double logBytesASecond) {
+    long few = (long) logBytesASecond / MOST_OBJECTS_A_SECOND;
+    return Math.max(
+        Math.min(bytes, Math.max(safeBytes, few)), (long) landedBytes / MOST_OBJECTS_A_SECOND);
   }
 
   /** Whether the link is narrow, or else the store has turned slow since the usual commit. */
@@ -104,30 +73,20 @@ final class LogBudget {
   /**
    * Takes a log that has landed in time.
    *
-   * @param queuing whether other logs wait for the budget
+   * @param queuing whether other logs wait
+   * @param spent whether it is the budget that they wait for
    * @param usualCommit in seconds. A commit is several requests, so a log that takes longer met a
    *     queue.
    */
-  void landed(long logBytes, double startedAt, double now, boolean queuing, double usualCommit) {
-    double kept = Math.exp(landedAt - now);
-    landedBytes = landedBytes * kept + logBytes;
-    logBytesASecond *= queuing ? 1 : kept;
-    double took = now - startedAt;
+  void landed(long logBytes, double startedAt, double now, boolean queuing, boolean spent, double usualCommit) {
+    landedBytes = landedBytes * Math.exp(landedAt - now) + logBytes;
     landedAt = now;
-    double stuck = 0;
-    long most = safeBytes;
-    double promptSeconds = Math.max(epochSeconds, SHORTEST_EPOCH) / PROMPT_PART;
-    boolean prompt = took <= promptSeconds + logBytes / CONNECTION_BYTES_A_SECOND;
-    if (queuing && (prompt || took <= usualCommit)) {
-      double seconds =
-          epochSeconds + SLOW_COMMIT_WEIGHT * Math.max(0, usualCommit - epochSeconds / 2);
-      most = Math.max(most, (long) (seconds * MOST_BYTES_A_SECOND));
-      most = Math.max(most, prompt ? (long) (promptSeconds * logBytesASecond) : 0);
-    } else if (queuing && logBytes < Pack.MOST_PIECE_BYTES) {
-      stuck = stuckSeconds + took;
-    }
-    stuckSeconds = stuck;
-    bytes = Math.clamp(most, bytes - logBytes, bytes + logBytes);
+    double took = now - startedAt;
+    boolean prompt = took <= usualCommit || LogWindow.isPrompt(logBytes, took, epochSeconds);
+    boolean stuck = queuing && !prompt && logBytes < Pack.MOST_PIECE_BYTES;
+    stuckSeconds = stuck ? stuckSeconds + took : 0;
+    long wanted = !(queuing && prompt) ? safeBytes : spent ? Long.MAX_VALUE : bytes;
+    bytes = Math.clamp(wanted, bytes - logBytes, bytes + logBytes);
   }
 
   private void shrinkTo(long fewer) {

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.reprise.host.Threads;
 import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Pace;
 import dev.reprise.store.ShardedStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
@@ -15,7 +16,9 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.Urgency;
 import dev.reprise.store.upload.Uploads.Priority;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -152,7 +155,7 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private final class Upload extends CompletableFuture<StoredObject>
-      implements UploadSchedule.Write {
+      implements UploadSchedule.Write, Pace.Parts {
     final Session session;
     final Priority priority;
     final String name;
@@ -162,6 +165,17 @@ public final class UploadQueue implements AutoCloseable {
     final CountDownLatch withdrawn = new CountDownLatch(1);
     volatile Abort abort = new Abort();
     double firstFullAt = Double.POSITIVE_INFINITY;
+
+    // The rest are guarded by the queue.
+
+    /** Whether a thread is writing it. */
+    boolean begun;
+
+    /** The size of its present part, or 0 while it waits for the next. */
+    long part;
+
+    /** Counts the parts that it has begun to send, so that an old receipt is not believed. */
+    long partsBegun;
 
     Upload(
         Session session,
@@ -188,14 +202,69 @@ public final class UploadQueue implements AutoCloseable {
     }
 
     @Override
-    public void start() {
-      abort = new Abort();
-      threads.execute(() -> run(this));
+    public void start(long part) {
+      this.part = part;
+      if (begun) {
+        UploadQueue.this.notifyAll();
+      } else {
+        begun = true;
+        abort = new Abort();
+        threads.execute(() -> run(this));
+      }
+    }
+
+    @Override
+    public void askForReceipt() {
+      long which = partsBegun;
+      if (!closed) {
+        threads.execute(() -> fetchReceipt(this, which));
+      }
     }
 
     @Override
     public void abort() {
       abort.now();
+      UploadQueue.this.notifyAll();
+    }
+
+    @Override
+    public long first() throws IOException {
+      synchronized (UploadQueue.this) {
+        if (part > 0) {
+          schedule.trying(this); // A store may try again by itself.
+        }
+        return awaitPart();
+      }
+    }
+
+    @Override
+    public long next(long unsent) throws IOException {
+      synchronized (UploadQueue.this) {
+        part = 0;
+        change(() -> schedule.sent(this, unsent));
+        return awaitPart();
+      }
+    }
+
+    private long awaitPart() throws IOException {
+      try {
+        while (part == 0 && !isWithdrawn() && !abort.wanted()) {
+          UploadQueue.this.wait();
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+      if (part == 0) {
+        abort.now();
+        throw new InterruptedIOException("the write of " + name + " was given up between parts");
+      }
+      partsBegun++;
+      return part;
+    }
+
+    @Override
+    public void sent() {
+      change(() -> schedule.sent(this, 0));
     }
 
     @Override
@@ -303,6 +372,7 @@ public final class UploadQueue implements AutoCloseable {
     synchronized (this) {
       schedule.running().filter(chosen).forEach(write -> ((Upload) write).withdrawn.countDown());
       unstarted = schedule.withdraw(chosen);
+      notifyAll();
     }
     unstarted.forEach(write -> ((Upload) write).fail());
   }
@@ -314,6 +384,8 @@ public final class UploadQueue implements AutoCloseable {
       upload.completeExceptionally(e);
     }
     synchronized (this) {
+      upload.begun = false;
+      upload.partsBegun++;
       if (!upload.isDone() && !upload.isWithdrawn()) {
         change(() -> schedule.aborted(upload));
         return;
@@ -361,11 +433,37 @@ public final class UploadQueue implements AutoCloseable {
 
   private StoredObject put(Upload upload, StoredObject object) throws IOException {
     if (upload.priority == CAPTURE) {
-      upload.abort.put(store, object, upload.content);
+      Pace.call(
+          upload.bytes,
+          upload,
+          () -> {
+            upload.abort.put(store, object, upload.content);
+            return object;
+          });
     } else {
       store.put(object, upload.content);
     }
     return object;
+  }
+
+  /** A link that keeps the order of bytes carries this read only after the log's part. */
+  private void fetchReceipt(Upload log, long which) {
+    boolean answered = true;
+    try {
+      var _ = Urgency.BACKGROUND.call(() -> store.holder(log.name).version(log.name + ".none"));
+    } catch (IOException | RuntimeException e) {
+      answered = e instanceof NoSuchFileException;
+    }
+    synchronized (this) {
+      if (log.partsBegun != which) {
+        return;
+      }
+      if (answered) {
+        change(() -> schedule.crossed(log));
+      } else if (log.part == 0) {
+        log.abort();
+      }
+    }
   }
 
   private synchronized void failed(Upload upload, IOException e) {

@@ -9,12 +9,11 @@ import dev.reprise.store.upload.Uploads.Priority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -25,10 +24,13 @@ import java.util.stream.Stream;
  *
  * <ol>
  *   <li>State and output start at once, and merges and logs wait for any that is large or late.
- *   <li>Logs in flight keep within one {@link LogBudget}.
+ *   <li>Logs under way keep within one {@link LogBudget}, and their bytes in the link within one
+ *       {@link LogWindow}. The store's answer to a small read that was sent after them, their
+ *       <em>receipt</em>, shows that they have crossed. A log that does not fit goes in parts.
  *   <li>A commit or a write is <em>late</em> once it has taken half an epoch longer than a usual
  *       commit, and twice as long.
  *   <li>A late commit halves the budget, and a late log takes its own size out of it.
+ *   <li>Logs that are seen to queue in the link wait for the commit that is under way.
  *   <li>If logs are slow while a commit is late, or stay slow, they pause until one commit has had
  *       the link to itself, or two if that is slow, and the quicker is the usual one from then on.
  * </ol>
@@ -50,13 +52,17 @@ final class UploadSchedule {
   /** Shorter stalls come from syncs, and giving way would not end them. */
   static final double LEAST_PATIENCE = 1;
 
-  /** Neither {@link #start} nor {@link #abort} may block, or call the schedule. */
+  /** No method may block, or call the schedule. */
   interface Write {
     Priority priority();
 
     long bytes();
 
-    void start();
+    /** Lets it begin, or go on, and send so many bytes. */
+    void start(long part);
+
+    /** Asks for a call of {@link #crossed}, once what it has sent has reached the store. */
+    void askForReceipt();
 
     /** Asks it to stop using the link, and to end without landing. */
     void abort();
@@ -68,6 +74,9 @@ final class UploadSchedule {
     private double barrierAt = clock.getAsDouble();
     private boolean committing;
     private boolean foundLate;
+
+    /** Whether logs have been seen to queue in the link since its commit began. */
+    private boolean behindLogs;
 
     /** Its quickest commit since the last one that ended a pause, or 0 if it has had none. */
     private double usualCommit;
@@ -109,7 +118,6 @@ final class UploadSchedule {
     void committed() {
       if (committing) {
         committing = false;
-        foundLate = false;
         busyAt = clock.getAsDouble();
         boolean quiet = paused && logs.running.isEmpty() && logEndedAt <= barrierAt;
         double took = busyAt - barrierAt;
@@ -128,7 +136,10 @@ final class UploadSchedule {
           // Logs are judged by the quickest pipeline, which may be idle and so never learn.
           pipelines.forEach(other -> other.expectAtLeast(usualCommit));
         }
-        paused &= !endsPause;
+        // If it has lengthened the next epoch, that one's records must not wait again.
+        paused = !endsPause && (paused || (behindLogs && took > length));
+        foundLate = behindLogs = false;
+        protectEpochs();
       }
     }
 
@@ -146,18 +157,38 @@ final class UploadSchedule {
       protectEpochs();
     }
 
-    /** Other nodes' state shares the link, and is probably as slow as this one's has been. */
+    /** Other nodes' state shares the link too, and is probably as slow as this one's has been. */
     private boolean needsTheLink() {
-      return mayWaitForTheLink() && barrierAt - crowdedAt < length;
+      return mayWaitForTheLink() && (behindLogs || barrierAt - crowdedAt < length);
+    }
+
+    /** Each of a commit's requests, of which it has two at least, would meet the same queue. */
+    private void sawCross(Flight log, double took) {
+      double queued = log.asked && isOverdue() ? took : took - usualCommit / 2;
+      if (usualCommit > 0 && !LogWindow.isPrompt(log.part, queued, length)) {
+        behindLogs |= committing;
+        paused |= queued > grace();
+      }
     }
 
     /** Whether it has a commit under way that is not stuck. */
     private boolean mayWaitForTheLink() {
-      return committing && clock.getAsDouble() - linkSuspectedAt <= 2 * (usualCommit + patience());
+      double expected = usualCommit + patience() + lastLogSeconds;
+      return committing && clock.getAsDouble() - linkSuspectedAt <= 2 * expected;
     }
 
     private double patience() {
-      return Math.max(Math.max(LEAST_PATIENCE, length / 2), usualCommit);
+      return Math.max(LEAST_PATIENCE, grace());
+    }
+
+    /** How long logs may hold up a commit before they pause. */
+    private double grace() {
+      return Math.max(length / 2, usualCommit);
+    }
+
+    private boolean isOverdue() {
+      double taken = clock.getAsDouble() - barrierAt;
+      return committing && taken > usualCommit + (usualCommit > 0 ? length / 2 : patience());
     }
 
     private boolean isLate(double since) {
@@ -173,7 +204,19 @@ final class UploadSchedule {
     double triedAt = startedAt;
 
     long carriedBefore = carried;
+
+    /** What would have been carried once the writes that began before it had landed. */
+    long carriedAhead = carriedOnceLanded(this);
+
     boolean withdrawn;
+
+    /** Of a log: the size of its present part, whether that has been sent, and what is left. */
+    long part;
+
+    boolean sent;
+    long unsent;
+    boolean asked;
+    boolean crossed;
   }
 
   private static final class Lane {
@@ -183,10 +226,21 @@ final class UploadSchedule {
     final Map<Write, Flight> running = new LinkedHashMap<>();
 
     /** These keep their slots, but don't count as running. */
-    final Set<Write> hanging = new HashSet<>();
+    final Map<Write, Flight> hanging = new HashMap<>();
+
+    /** Logs that are between two parts, with the bytes that each has left. */
+    final Map<Write, Long> held = new LinkedHashMap<>();
 
     boolean hasRunFor(double seconds, double now) {
       return running.values().stream().limit(1).anyMatch(it -> now - it.startedAt > seconds);
+    }
+
+    boolean hasWaiting() {
+      return !waiting.isEmpty() || !held.isEmpty();
+    }
+
+    boolean hasSlot(int slots) {
+      return running.size() + hanging.size() < slots;
     }
 
     long runningBytes() {
@@ -200,8 +254,17 @@ final class UploadSchedule {
       Stream.of(Priority.values()).collect(Collectors.toMap(it -> it, _ -> new Lane()));
   private final Lane logs = lane(CAPTURE);
   private final LogBudget budget = new LogBudget();
+  private final LogWindow window = new LogWindow();
   private boolean paused;
+
+  /** Whether it was for the budget that a log last had to wait. */
+  private boolean budgetSpent;
+
+  private double lastCrossedWasSentAt = Double.NEGATIVE_INFINITY;
   private double logEndedAt = Double.NEGATIVE_INFINITY;
+
+  /** Up to the least patience. Each of a commit's requests may take as long, and go unnoticed. */
+  private double lastLogSeconds;
 
   /** When a log or a commit last ended. */
   private double busyAt;
@@ -215,6 +278,7 @@ final class UploadSchedule {
   UploadSchedule(DoubleSupplier clock) {
     this.clock = clock;
     budget.protect(Integer.MAX_VALUE, 0);
+    window.protect(Integer.MAX_VALUE, 0);
   }
 
   Epochs open(double epochLength) {
@@ -231,11 +295,16 @@ final class UploadSchedule {
         .mapToDouble(it -> it.length)
         .min()
         .ifPresent(shortest -> budget.protect(shortest, bytesASecond));
+    // An epoch lasts until the one before it has committed.
+    pipelines.stream()
+        .mapToDouble(it -> Math.max(it.length, it.usualCommit))
+        .min()
+        .ifPresent(shortest -> window.protect(shortest, bytesASecond));
   }
 
   /** Says that the node has made so much more of logs, which may be added much later. */
   void logged(long bytes) {
-    budget.logged(bytes, clock.getAsDouble());
+    window.logged(bytes, clock.getAsDouble());
   }
 
   void add(Write write) {
@@ -256,20 +325,78 @@ final class UploadSchedule {
   /** Says that a write that has started is being sent, perhaps again. */
   void trying(Write write) {
     Lane lane = lane(write.priority());
-    lane.hanging.remove(write);
+    if (lane.held.containsKey(write)) {
+      return;
+    }
+    Flight hung = lane.hanging.remove(write);
     Flight flight = lane.running.computeIfAbsent(write, _ -> new Flight());
     flight.triedAt = clock.getAsDouble();
     flight.carriedBefore = carried;
+    flight.carriedAhead = carriedOnceLanded(flight);
+    flight.part = hung != null ? hung.part : flight.part;
+    flight.sent = flight.asked = flight.crossed = false;
+  }
+
+  /** Says that a log has sent its part. If it has more, it waits for {@link Write#start}. */
+  void sent(Write log, long unsent) {
+    Flight flight = logs.running.getOrDefault(log, logs.hanging.get(log));
+    if (flight != null) {
+      flight.sent = true;
+      flight.unsent = unsent;
+      if (unsent > 0) {
+        askForReceipt(log, flight);
+      }
+    }
+  }
+
+  private static void askForReceipt(Write log, Flight flight) {
+    if (flight.sent && !flight.asked) {
+      flight.asked = true;
+      log.askForReceipt();
+    }
+  }
+
+  /** Says that the receipt for a log's present part has come. */
+  void crossed(Write log) {
+    Flight flight = logs.running.getOrDefault(log, logs.hanging.get(log));
+    if (flight == null || !flight.asked) {
+      return;
+    }
+    leftTheLink(flight);
+    if (flight.unsent > 0) {
+      logs.running.remove(log);
+      logs.hanging.remove(log);
+      logs.held.put(log, flight.unsent);
+      logEndedAt = busyAt = clock.getAsDouble();
+    }
+  }
+
+  private void leftTheLink(Flight flight) {
+    if (!flight.crossed) {
+      flight.crossed = true;
+      boolean risky = flight.part + bytesInLink() > window.safeBytes();
+      double now = clock.getAsDouble();
+      window.crossed(flight.part, flight.triedAt, now, logs.hasWaiting());
+      // One that a later part has overtaken was held up by the store, and not by the link.
+      if (flight.sent && risky && flight.triedAt >= lastCrossedWasSentAt) {
+        pipelines.forEach(it -> it.sawCross(flight, now - flight.triedAt));
+      }
+      lastCrossedWasSentAt = Math.max(lastCrossedWasSentAt, flight.triedAt);
+    }
   }
 
   /** Says that a write is no longer under way, whether or not it landed. */
   void ended(Write write, boolean landed) {
     lane(write.priority()).hanging.remove(write);
+    lane(write.priority()).held.remove(write);
     Flight flight = lane(write.priority()).running.remove(write);
     if (flight == null) {
       return;
     }
     if (write.priority() == CAPTURE) {
+      if (landed) {
+        leftTheLink(flight);
+      }
       logEnded(write, flight.startedAt, landed);
     }
     if (landed) {
@@ -278,17 +405,24 @@ final class UploadSchedule {
     }
   }
 
+  private long carriedOnceLanded(Flight behind) {
+    return logs.running.entrySet().stream()
+        .filter(it -> it.getValue() != behind)
+        .mapToLong(it -> it.getValue().carriedBefore + it.getKey().bytes())
+        .reduce(carried, Math::max);
+  }
+
   /** Looks among the writes that were sent before one that has just landed. */
   private void findHanging(double sentAt) {
     boolean logsRan = !logs.running.isEmpty();
     for (Lane lane : lanes.values()) {
       lane.running.forEach((write, flight) -> {
-        boolean hadRoom = lane == logs && carried - flight.carriedBefore >= write.bytes();
+        boolean hadRoom = lane == logs && carried - flight.carriedAhead >= write.bytes();
         if ((flight.withdrawn || hadRoom) && flight.triedAt < sentAt && isLate(flight.triedAt)) {
-          lane.hanging.add(write);
+          lane.hanging.put(write, flight);
         }
       });
-      lane.hanging.forEach(lane.running::remove);
+      lane.hanging.keySet().forEach(lane.running::remove);
     }
     // If the logs that seemed to be in the way all hang, there is nothing to pause for.
     paused &= !(logsRan && logs.running.isEmpty());
@@ -296,6 +430,7 @@ final class UploadSchedule {
 
   private void logEnded(Write write, double startedAt, boolean landed) {
     logEndedAt = busyAt = clock.getAsDouble();
+    lastLogSeconds = Math.min(LEAST_PATIENCE, busyAt - startedAt);
     paused |= budget.isStuck();
     if (paused || isLate(startedAt)) {
       budget.forfeit(write.bytes());
@@ -303,7 +438,7 @@ final class UploadSchedule {
         && pipelines.stream().noneMatch(it -> it.foundLate && it.mayWaitForTheLink())) {
       double commit =
           pipelines.stream().mapToDouble(it -> it.usualCommit).filter(it -> it > 0).min().orElse(0);
-      budget.landed(write.bytes(), startedAt, busyAt, !logs.waiting.isEmpty(), commit);
+      budget.landed(write.bytes(), startedAt, busyAt, logs.hasWaiting(), budgetSpent, commit);
     }
   }
 
@@ -316,17 +451,17 @@ final class UploadSchedule {
   /** Starts and aborts writes. Call it after each change, and often while any write waits. */
   void advance() {
     giveWay();
-    start(lane(CHECKPOINT), Long.MAX_VALUE);
-    start(lane(OUTPUT), Long.MAX_VALUE);
+    start(lane(CHECKPOINT));
+    start(lane(OUTPUT));
     boolean late = hasLate(lane(CHECKPOINT));
     boolean large = isStateLarge();
     // Tasks that spill write state all the time, and would in the end wait for starved merges.
     if (!late && !(large && isCommitting())) {
-      start(lane(COMPACTION), Long.MAX_VALUE);
+      start(lane(COMPACTION));
     }
     if (!(late || large || paused || hasLate(lane(OUTPUT)))
         && pipelines.stream().noneMatch(Epochs::needsTheLink)) {
-      start(logs, budget.bytes());
+      startLogs();
     }
   }
 
@@ -340,14 +475,12 @@ final class UploadSchedule {
           && lanes.values().stream().anyMatch(it -> it.hasRunFor(epochs.patience(), now))) {
         epochs.linkSuspectedAt = now;
       }
-      if (epochs.committing && epochs.isLate(epochs.barrierAt)) {
-        if (!epochs.foundLate) {
-          epochs.foundLate = true;
-          budget.halve();
-        }
-        if (!paused && logs.hasRunFor(epochs.patience(), now)) {
-          pause();
-        }
+      if (epochs.committing && epochs.isLate(epochs.barrierAt) && !epochs.foundLate) {
+        epochs.foundLate = true;
+        budget.halve();
+      }
+      if (epochs.isOverdue() && logs.hasRunFor(epochs.grace(), now)) {
+        pause(logs.hasRunFor(epochs.patience(), now));
       }
     }
     // An idle pipeline has no commit to wait for.
@@ -357,27 +490,61 @@ final class UploadSchedule {
             || pipelines.stream().anyMatch(it -> now - busyAt < it.length);
   }
 
-  /** The safe bytes are left to land, so that logs make progress on any link. */
-  private void pause() {
+  /**
+   * The safe bytes are left to land, so that logs make progress on any link. So is the oldest log
+   * unless it is {@code slow}, since any write may outlast a short epoch.
+   */
+  private void pause(boolean slow) {
     paused = true;
     long inFlight = 0;
     for (Write log : logs.running.keySet()) {
+      boolean spared = inFlight == 0 && !slow;
       inFlight += log.bytes();
-      if (inFlight > budget.safeBytes()) {
+      if (inFlight > budget.safeBytes() && !spared) {
         log.abort();
       }
     }
   }
 
-  private void start(Lane lane, long mostBytes) {
-    while (!lane.waiting.isEmpty()
-        && lane.running.size() + lane.hanging.size() < (lane == logs ? LOG_SLOTS : SLOTS)
-        && (lane.running.isEmpty()
-            || lane.runningBytes() + lane.waiting.element().bytes() <= mostBytes)) {
+  private void start(Lane lane) {
+    while (!lane.waiting.isEmpty() && lane.hasSlot(SLOTS)) {
       Write write = lane.waiting.remove();
-      lane.running.put(write, new Flight());
-      write.start();
+      start(lane, write, write.bytes());
     }
+  }
+
+  private void start(Lane lane, Write write, long part) {
+    var flight = new Flight();
+    flight.part = part;
+    lane.running.put(write, flight);
+    write.start(part);
+  }
+
+  private void startLogs() {
+    budgetSpent = false;
+    while (logs.hasWaiting() && logs.hasSlot(LOG_SLOTS)) {
+      Write log = logs.held.keySet().stream().findFirst().orElseGet(logs.waiting::element);
+      boolean begun = logs.held.containsKey(log);
+      if (!begun && !logs.running.isEmpty() && logs.runningBytes() + log.bytes() > budget.bytes()) {
+        budgetSpent = true;
+        return;
+      }
+      long part = Math.min(logs.held.getOrDefault(log, log.bytes()), window.bytes());
+      if (bytesInLink() + part > window.bytes()) {
+        logs.running.forEach(UploadSchedule::askForReceipt);
+        return;
+      }
+      if (begun) {
+        logs.held.remove(log);
+      } else {
+        logs.waiting.remove();
+      }
+      start(logs, log, part);
+    }
+  }
+
+  private long bytesInLink() {
+    return logs.running.values().stream().mapToLong(it -> it.crossed ? 0 : it.part).sum();
   }
 
   private boolean isStateLarge() {
@@ -398,7 +565,7 @@ final class UploadSchedule {
 
   /** Whether the passing of time alone could start or abort a write. */
   boolean needsWatching() {
-    return !logs.running.isEmpty() || lanes.values().stream().anyMatch(it -> !it.waiting.isEmpty());
+    return !logs.running.isEmpty() || lanes.values().stream().anyMatch(Lane::hasWaiting);
   }
 
   /** Whether logs are giving way, or any write has been under way for long. */
@@ -412,11 +579,12 @@ final class UploadSchedule {
   /** Every write that is under way, whether or not it hangs. */
   Stream<Write> running() {
     return lanes.values().stream()
-        .flatMap(lane -> Stream.concat(lane.running.keySet().stream(), lane.hanging.stream()));
+        .flatMap(lane -> Stream.of(lane.running, lane.hanging, lane.held))
+        .flatMap(writes -> writes.keySet().stream());
   }
 
   long mostLogBytes() {
-    return budget.objectBytes();
+    return budget.objectBytes(window.logBytesASecond());
   }
 
   private Lane lane(Priority priority) {

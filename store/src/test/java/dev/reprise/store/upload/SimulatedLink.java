@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 final class SimulatedLink {
   private static final double STEP = 0.004;
   private static final long COMMIT_BYTES = 2_000;
+  private static final long READ_BYTES = 600;
   private static final long LARGEST_OBJECT_BYTES = 8 << 20;
 
   /** What the link carries. */
@@ -24,6 +25,9 @@ final class SimulatedLink {
 
   /** How long the store takes to answer, once it has a write's last byte. */
   double answerTime = 0.004;
+
+  /** How long it takes to answer a read, if that differs. */
+  double readTime = Double.NaN;
 
   /** An answer takes up to so much longer, at random. */
   double answerSpread;
@@ -55,12 +59,14 @@ final class SimulatedLink {
   long logBytesLanded;
   int logObjects;
   int aborts;
+  int receipts;
 
   private final Random random = new Random(1);
   private final double epoch;
   private final List<Node> nodes;
-  private final List<Transfer> sending = new ArrayList<>();
-  private final List<Transfer> answering = new ArrayList<>();
+  private final List<Bytes> sending = new ArrayList<>();
+  private final List<Bytes> answering = new ArrayList<>();
+  private final List<Runnable> events = new ArrayList<>();
   private double now;
   private double barrierAt;
   private double epochBegan;
@@ -88,13 +94,33 @@ final class SimulatedLink {
     }
   }
 
+  /** A part of a write, or the read for its receipt. */
+  private static final class Bytes {
+    final Transfer of;
+    final boolean read;
+    final int tries;
+    double unsent;
+    boolean last;
+    double answerAt;
+
+    Bytes(Transfer of, boolean read, long length) {
+      this.of = of;
+      this.read = read;
+      tries = of.tries;
+      unsent = length;
+    }
+
+    boolean isAwaited() {
+      return tries == of.tries;
+    }
+  }
+
   private final class Transfer implements UploadSchedule.Write {
     final Node node;
     final Priority priority;
     final long bytes;
-    double unsent;
-    double answerAt;
-    boolean aborted;
+    long sent;
+    int tries;
 
     Transfer(Node node, Priority priority, long bytes) {
       this.node = node;
@@ -113,14 +139,40 @@ final class SimulatedLink {
     }
 
     @Override
-    public void start() {
-      unsent = bytes;
-      sending.add(this);
+    public void start(long part) {
+      sent += part;
+      Bytes earlier =
+          sending.stream().filter(it -> it.of == this && !it.read).findAny().orElse(null);
+      Bytes next = inOrder || earlier == null ? new Bytes(this, false, 0) : earlier;
+      next.unsent += part;
+      next.last = sent == bytes;
+      if (next != earlier) {
+        sending.add(next);
+      }
+      if (priority == CAPTURE) {
+        events.add(() -> node.schedule.sent(this, bytes - sent));
+      }
+    }
+
+    @Override
+    public void askForReceipt() {
+      receipts++;
+      sending.add(new Bytes(this, true, READ_BYTES));
     }
 
     @Override
     public void abort() {
-      aborted = true;
+      int aborted = tries;
+      events.add(() -> {
+        if (tries == aborted) {
+          aborts++;
+          tries++;
+          sent = 0;
+          // What an ordered link has accepted still crosses it, though nobody waits for the answer.
+          sending.removeIf(it -> it.of == this && !inOrder);
+          node.schedule.aborted(this);
+        }
+      });
     }
   }
 
@@ -179,7 +231,7 @@ final class SimulatedLink {
 
   void run(double seconds) {
     longestWait = 0;
-    mostLogBytesInFlight = logBytesLanded = logObjects = aborts = 0;
+    mostLogBytesInFlight = logBytesLanded = logObjects = aborts = receipts = 0;
     for (double end = now + seconds; now < end; now += STEP) {
       if (!idle) {
         work();
@@ -194,7 +246,7 @@ final class SimulatedLink {
                 .sum();
         mostLogBytesInFlight = Math.max(mostLogBytesInFlight, inFlight);
       }
-      dropAborted();
+      settle();
       carry();
       answer();
     }
@@ -228,22 +280,11 @@ final class SimulatedLink {
     }
   }
 
-  private void dropAborted() {
-    for (Transfer transfer : Stream.concat(sending.stream(), answering.stream()).toList()) {
-      if (transfer.aborted) {
-        aborts++;
-        transfer.aborted = false;
-        answering.remove(transfer);
-        int place = sending.indexOf(transfer);
-        if (place >= 0 && inOrder) {
-          // What the link has accepted still crosses it, though nobody waits for the answer.
-          var accepted = new Transfer(new Node(), CAPTURE, 0);
-          accepted.unsent = transfer.unsent;
-          sending.set(place, accepted);
-        } else {
-          sending.remove(transfer);
-        }
-        transfer.node.schedule.aborted(transfer);
+  private void settle() {
+    while (!events.isEmpty()) {
+      events.removeFirst().run();
+      if (events.isEmpty()) {
+        nodes.forEach(node -> node.schedule.advance());
       }
     }
   }
@@ -252,40 +293,55 @@ final class SimulatedLink {
     double room = bytesASecond * STEP;
     while (room >= 1 && !sending.isEmpty()) {
       double share = inOrder ? room : room / sending.size();
-      for (Transfer transfer : inOrder ? List.of(sending.getFirst()) : List.copyOf(sending)) {
-        double carried = Math.min(share, transfer.unsent);
+      for (Bytes bytes : inOrder ? List.of(sending.getFirst()) : List.copyOf(sending)) {
+        double carried = Math.min(share, bytes.unsent);
         room -= carried;
-        transfer.unsent -= carried;
-        if (transfer.unsent <= 0) {
-          sending.remove(transfer);
-          transfer.answerAt =
-              now
-                  + answerTime
-                  + answerSpread * random.nextDouble()
-                  + transfer.bytes / connectionBytesASecond;
-          answering.add(transfer);
+        bytes.unsent -= carried;
+        if (bytes.unsent <= 0) {
+          sending.remove(bytes);
+          if (bytes.read || bytes.last) {
+            bytes.answerAt = now + timeToAnswer(bytes);
+            answering.add(bytes);
+          }
         }
       }
     }
   }
 
+  private double timeToAnswer(Bytes bytes) {
+    return bytes.read && !Double.isNaN(readTime)
+        ? readTime
+        : answerTime
+            + answerSpread * random.nextDouble()
+            + (bytes.read ? 0 : bytes.of.bytes / connectionBytesASecond);
+  }
+
   private void answer() {
-    for (Transfer transfer : List.copyOf(answering)) {
-      if (transfer.answerAt > now) {
+    for (Bytes bytes : List.copyOf(answering)) {
+      if (bytes.answerAt > now) {
         continue;
       }
-      answering.remove(transfer);
-      transfer.node.schedule.ended(transfer, true);
-      if (transfer.priority == CAPTURE) {
-        transfer.node.unlanded -= transfer.bytes;
-        logBytesLanded += transfer.bytes;
-        logObjects++;
-      } else if (--awaited > 0 && awaited <= commitRequests) {
-        nodes.getFirst().schedule.add(new Transfer(nodes.getFirst(), CHECKPOINT, COMMIT_BYTES));
-      } else if (awaited == 0) {
-        committing = false;
-        nodes.forEach(node -> node.epochs.committed());
+      answering.remove(bytes);
+      if (bytes.isAwaited() && bytes.read) {
+        bytes.of.node.schedule.crossed(bytes.of);
+      } else if (bytes.isAwaited()) {
+        landed(bytes.of);
       }
+    }
+  }
+
+  private void landed(Transfer transfer) {
+    transfer.tries++;
+    transfer.node.schedule.ended(transfer, true);
+    if (transfer.priority == CAPTURE) {
+      transfer.node.unlanded -= transfer.bytes;
+      logBytesLanded += transfer.bytes;
+      logObjects++;
+    } else if (--awaited > 0 && awaited <= commitRequests) {
+      nodes.getFirst().schedule.add(new Transfer(nodes.getFirst(), CHECKPOINT, COMMIT_BYTES));
+    } else if (awaited == 0) {
+      committing = false;
+      nodes.forEach(node -> node.epochs.committed());
     }
   }
 }

@@ -1,13 +1,19 @@
 package dev.reprise.store.upload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.reprise.fixtures.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bugs that uploads have had, on a simulated link. Epochs last 2 s unless a test says not. */
@@ -77,6 +83,68 @@ class UploadScheduleTest {
         .isLessThan(2 * EPOCH);
   }
 
+  static Stream<Arguments> epochsAndLinks() {
+    List<Arguments> all = new ArrayList<>();
+    for (double epoch : new double[] {0.1, 0.25, 0.5, 1, 2}) {
+      for (double[] times : new double[][] {{0.004, 0.004}, {0.06, 0.06}, {0.3, 0.02}}) {
+        for (double narrowed : new double[] {2e5, 5e5, 1.5e6}) {
+          all.add(arguments(epoch, times[0], times[1], narrowed, true));
+          all.add(arguments(epoch, times[0], times[1], narrowed, false));
+        }
+      }
+    }
+    return all.stream();
+  }
+
+  @ParameterizedTest
+  @MethodSource("epochsAndLinks")
+  void logsDelayNoRecordByTwoEpochsHoweverShortThoseAre(
+      double epoch, double writeTime, double readTime, double narrowed, boolean inOrder) {
+    Supplier<SimulatedLink> links =
+        () -> {
+          var link = new SimulatedLink(1, epoch);
+          link.logBytesASecond = 4e6;
+          link.answerTime = writeTime;
+          link.readTime = readTime;
+          link.inOrder = inOrder;
+          link.barrierTime = 0.01;
+          link.commitRequests = 2;
+          return link;
+        };
+
+    Consumer<SimulatedLink> trouble = link -> link.bytesASecond = narrowed;
+    SimulatedLink control = links.get();
+    control.logBytesASecond = 0;
+
+    // An epoch lasts until the one before it has committed, and its records wait for both.
+    double lasts = Math.max(epoch, longestWait(control, 0, trouble) / 2);
+    assertThat(delay(links, trouble)).isLessThan(2 * lasts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 6e6, 0.3, 0.02", "2, 2e7, 0.4, 0.02", "0.5, 2e7, 0.1, 0.02"})
+  void heavyLogsKeepUpWithSlowWritesIfReadsAreQuick(
+      double epoch, double rate, double writeTime, double readTime) {
+    var link = new SimulatedLink(1, epoch);
+    link.logBytesASecond = rate;
+    link.answerTime = writeTime;
+    link.readTime = readTime;
+
+    link.run(40);
+
+    assertThat(link.logsBehind()).isLessThan(1);
+  }
+
+  @Test
+  void logsThatFitInTheWindowCostNoReads() {
+    var link = link(1, 1e6, 0.1);
+
+    link.run(20);
+
+    assertThat(link.logsBehind()).isLessThan(1);
+    assertThat(link.receipts).isZero();
+  }
+
   @Test
   void aFastLinkMayBecomeThirtyTimesSlower() {
     assertThat(delay(() -> link(1, 3e8, 0.05), link -> link.bytesASecond = 1e7))
@@ -100,8 +168,30 @@ class UploadScheduleTest {
 
   @ParameterizedTest
   @CsvSource({"0.004, 0.4", "0.004, 0.8", "0.004, 1.1", "1.1, 1.1"})
-  void slowAnswersAreNotTakenForANarrowLink(double before, double after) {
+  void slowWritesAreNotTakenForANarrowLink(double before, double after) {
     var link = link(1, 750_000, before);
+    link.readTime = 0.1;
+    link.run(10);
+
+    link.answerTime = after;
+    link.run(40);
+
+    assertThat(link.logsBehind()).isLessThan(2 * EPOCH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.004, 0.4, 1, 750000",
+    "0.004, 0.8, 1, 375000",
+    "0.004, 0.8, 2, 375000",
+    "0.004, 0.8, 3, 375000",
+    "0.004, 1.1, 2, 375000",
+    "1.1, 1.1, 3, 750000"
+  })
+  void slowAnswersAreNotTakenForANarrowLink(
+      double before, double after, int commitRequests, double rate) {
+    var link = link(1, rate, before);
+    link.commitRequests = commitRequests;
     link.run(10);
 
     link.answerTime = after;
@@ -114,6 +204,7 @@ class UploadScheduleTest {
   @ValueSource(doubles = {0.4, 0.8})
   void aNeighboursOldCommitDoesNotKeepSlowAnswersFromBeingLearnt(double answerTime) {
     var link = link(1, 750_000, 0.004);
+    link.readTime = 0.1;
     link.addIdleNeighbour(0.05);
     link.run(10);
 
@@ -154,6 +245,7 @@ class UploadScheduleTest {
   @Test
   void commitsThatWaitBehindAnotherSlowWriteAreNotLate() {
     var link = link(1, 750_000, 1.1);
+    link.readTime = 0.1;
 
     for (int turn = 0; turn < 8; turn++) {
       link.barrierTime = turn % 2 * 1.1;
@@ -273,19 +365,21 @@ class UploadScheduleTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0.05, 2e7, 0.02, 0.03",
-    "0.5, 2e7, 0.02, 0.03",
-    "1, 2e7, 0.05, 0.1",
-    "1, 2e7, 0.02, 0.03",
-    "1, 1e8, 0.02, 0.03",
-    "2, 1e8, 0.05, 0.1"
+    "0.05, 5e5, 0.02, 0.03, 0.02",
+    "0.25, 2e7, 0.02, 0.03, 0.008",
+    "0.5, 2e7, 0.02, 0.03, 0.02",
+    "1, 2e7, 0.05, 0.1, 0.05",
+    "1, 2e7, 0.02, 0.03, NaN",
+    "1, 1e8, 0.02, 0.03, NaN",
+    "2, 1e8, 0.05, 0.1, NaN"
   })
   void logsKeepUpWithAStoreWhoseAnswersVaryAndWhoseConnectionsAreSlow(
-      double epoch, double rate, double answerTime, double answerSpread) {
+      double epoch, double rate, double answerTime, double answerSpread, double readTime) {
     var link = new SimulatedLink(1, epoch);
     link.logBytesASecond = rate;
     link.answerTime = answerTime;
     link.answerSpread = answerSpread;
+    link.readTime = readTime;
     link.connectionBytesASecond = 8e7;
 
     link.run(60);
