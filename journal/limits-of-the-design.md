@@ -49,7 +49,8 @@ So these later gaps last until the backlog of the pressure has drained, which in
 `faults/run pressure` asks for more, which is two epochs. [One run](checks-of-the-contracts.md) took 5 in `no_room` and 9 in `full_directory`. The backlog may explain the first. The second has no known cause, and this argument does not cover it.
 At e00f6911d, with `--rate 20000` on three cores and the store in memory, one run of each took 1 epoch, and `throttled` passed too.
 
-For 0.7.0 the row was split. The wait for half of a node's room is by design, since it gives runs of consecutive captures. The gaps after a full store have [a likely cause](bugs/old-news-of-a-full-store-sheds-short-epochs.md), which is mended only for a long wait. Nothing argues that the rest can't be, so it is listed as a bug of class D.
+For 0.7.0 the row was split. The wait for half of a node's room is by design, since it gives runs of consecutive captures. The gaps after a full store have [a likely cause](bugs/old-news-of-a-full-store-sheds-short-epochs.md), which is mended only for a long wait. Nothing argues that the rest can't be, so it was listed as a bug of class D.
+Release 0.8.0 mends both that and [the wait for half of the room](bugs/recording-waits-for-half-of-the-room.md).
 
 ## Captures are lost with a node
 

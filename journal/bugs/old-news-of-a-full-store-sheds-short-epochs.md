@@ -1,6 +1,6 @@
 # Old news of a full store sheds many short epochs
 
-**Fixed** for a store that has held up a commit for long. The test is `StorageTest.captureIsBackWithinTwoEpochsOfAFullStoreGettingRoom`.
+**Fixed,** at first only for a store that had held up a commit for long. The test is `StorageTest.captureIsBackWithinTwoEpochsOfAFullStoreGettingRoom`.
 
 **Symptom.** `faults/run pressure full_s3` once took three epochs to record again, against a limit of two. `full_directory` [once took nine](../checks-of-the-contracts.md).
 
@@ -18,7 +18,12 @@ The simulation then fails with epochs of 250 ms and of 1 s. Release 0.6.0 has th
 | Any two commits | 209 | 135 | 190 | 208 | 209 |
 | A commit that waited long | 318 | 231 | 385 | 330 | 309 |
 
-So after a short wait, short epochs are still shed for as long as the news lasts. That delays no record, and the known issues have it.
+So after a short wait, short epochs were still shed for as long as the news lasted.
 
 `full_directory` then missed in just that way, at 2f0eaec6, with nine gaps. Its logs were kept. The rollback freed enough for a few commits, the store was full again two seconds later, and space was freed just after that. So the last wait was short, and so were the epochs.
-That confirms the cause of this scenario's misses in earlier releases. A write that probes for room could tell old news from new, but on a nearly full store it would take the room of the next checkpoint. It has not been tried.
+That confirms the cause of this scenario's misses in earlier releases. A write that probes for room could tell old news from new, but we feared that it would take the room of the next checkpoint.
+
+**The second fix** is that write. While short epochs are shed, `RoomProbe` follows each commit with an object as large as two recorded epochs, of 32 MiB at most, and deletes it at once. If it lands, the news is old.
+Dating each refusal would not do, since a commit that lands later shows no room for logs. That was the rule that failed above. The test's three rows with a short wait failed without the probe.
+
+**Cost.** On a store that stays nearly full, recording starts sooner after each eviction, and so fills it more often. Five simulated runs of 120 s with 250 ms epochs had 392 to 403 commits, where they had had 413 to 426.

@@ -9,8 +9,8 @@ package dev.reprise.capture.recorder;
  *   <li>A log waits for its node's state and output, in {@link
  *       dev.reprise.store.upload.UploadQueue}.
  *   <li>Once memory runs short, the newest logs move to the disk.
- *   <li>Once the room is nearly full, leaders record no new epoch until half of it is free. So
- *       captures come in runs.
+ *   <li>Once the room is nearly full, leaders record no new epoch until ten epochs' logs fit, or
+ *       half of it is free. So captures come in runs.
  *   <li>A task that finds no memory abandons its node's logs of the epoch. It never waits.
  * </ol>
  *
@@ -25,6 +25,7 @@ public final class RecordingPolicy {
 
   private static final double ROOM_NEARLY_FULL = 0.9;
   private static final double ROOM_TO_SPARE = 0.5;
+  private static final int EPOCHS_IN_A_RUN = 10;
 
   /** Several objects must fit in the share that is uploading. */
   private static final int OBJECTS_IN_MEMORY = 16;
@@ -37,10 +38,11 @@ public final class RecordingPolicy {
    * Whether the next epoch goes unrecorded.
    *
    * @param roomUsed on the pipeline's fullest node
-   * @param ranOut whether the last one did, or lost a log
+   * @param epochShare how much of the room an epoch takes, if the last was shed or lost a log, and
+   *     otherwise 0
    */
-  public static boolean sheds(double roomUsed, boolean ranOut) {
-    return roomUsed >= (ranOut ? ROOM_TO_SPARE : ROOM_NEARLY_FULL);
+  public static boolean sheds(double roomUsed, double epochShare) {
+    return roomUsed >= Math.max(ROOM_TO_SPARE, ROOM_NEARLY_FULL - EPOCHS_IN_A_RUN * epochShare);
   }
 
   /**

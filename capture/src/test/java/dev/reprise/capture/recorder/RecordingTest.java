@@ -200,7 +200,7 @@ class RecordingTest {
     var broken = Files.createFile(dir.resolve("not a folder"));
     try (var recorder = recorder(MEMORY, new LogDisk(broken, 100 * MEGABYTE))) {
       Epoch epoch = record(recorder, 1, 15);
-      assertThat(RecordingPolicy.sheds(recorder.roomUsed(), false)).isTrue();
+      assertThat(RecordingPolicy.sheds(recorder.roomUsed(), 0)).isTrue();
       storeIsBack.complete(null);
       assertWhole(epoch);
     }

@@ -41,6 +41,7 @@ final class Housekeeper {
   private final RestoreGuard guard;
   private final Sweeper sweeper;
   private final BlockingJob reserver;
+  private final RoomProbe probe;
 
   /** Whether commits wait for room, and it has no capture to give up for them. */
   private boolean hasNoShare;
@@ -79,6 +80,7 @@ final class Housekeeper {
     earmarks = new Earmarks(store, pipeline);
     sweeper = new Sweeper(context, manifest, guard, wake);
     reserver = new BlockingJob(context, "set space aside", wake);
+    probe = new RoomProbe(context, pipeline, wake);
   }
 
   @Nullable String problem() {
@@ -266,6 +268,15 @@ final class Housekeeper {
         && context.now() - committedAt > epochMillis + FULL_ECHO_MILLIS) {
       // Giving up logs would have helped sooner, so the room has come from elsewhere.
       shedding.relieved(true);
+    } else if (history.lastEpoch() != lastEpoch
+        && shedding.active()
+        && !shedding.isRelieved()
+        && context.now() - committedAt < FULL_ECHO_MILLIS / 3) {
+      // Such short epochs would be shed by the dozen before the news had ended.
+      probe.ask(history, () -> shedding.relieved(true));
+    }
+    if (history.lastEpoch() != lastEpoch) {
+      probe.learn(history);
     }
     if (history.lastEpoch() != lastEpoch || history.ended() || history.stopped() || notDue) {
       lastEpoch = history.lastEpoch();

@@ -17,6 +17,11 @@ final class Shedding {
 
   private final Map<Member, Double> roomUsed = new HashMap<>();
   private boolean ranOut;
+
+  /** Of the fullest node's room: what was taken at the last choice, and the most by one epoch. */
+  private double lastFullest = 1;
+
+  private double epochShare;
   private boolean relieved;
   private @Nullable String why;
 
@@ -31,6 +36,7 @@ final class Shedding {
 
   void logLost() {
     ranOut = true;
+    epochShare = 1;
     relieved = false;
   }
 
@@ -46,7 +52,11 @@ final class Shedding {
   /** Why the next epoch is not to be recorded, or null if it is. */
   @Nullable String choose(boolean storeFull) {
     double fullest = roomUsed.values().stream().max(Double::compare).orElse(0.0);
-    ranOut = RecordingPolicy.sheds(fullest, ranOut);
+    epochShare = Math.max(epochShare, fullest - lastFullest);
+    lastFullest = fullest;
+    boolean sheds = RecordingPolicy.sheds(fullest, ranOut ? epochShare : 0);
+    epochShare = ranOut && !sheds ? 0 : epochShare;
+    ranOut = sheds;
     why = storeFull && !relieved ? STORE_FULL : ranOut ? NO_ROOM : null;
     return why;
   }

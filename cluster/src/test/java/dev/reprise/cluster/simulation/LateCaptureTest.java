@@ -126,6 +126,14 @@ class LateCaptureTest {
   }
 
   @Test
+  void recordingStartsAgainOnceTenEpochsFitInALargeRoom() {
+    world.logRoomEpochs = 200;
+    world.nodes.forEach(node -> node.logDelayMillis = 2 * EPOCH_MILLIS);
+    rig.time.run(560 * EPOCH_MILLIS);
+    assertThat(captures()).matches("#+[#?]+(\\.{1,25}[#?]{15,}){3,}[?.]*");
+  }
+
+  @Test
   void captureIsBackWithinTwoEpochsOfThePressureEnding() {
     world.logRoomEpochs = 4;
     for (int round = 0; round < 30; round++) {

@@ -64,20 +64,6 @@ class OpenBugsTest {
   }
 
   @Test
-  void recordingStartsAgainOnlyOnceHalfOfTheRoomIsFree() {
-    world.logRoomEpochs = 40;
-    Ledger ledger = rig.start("p", 3);
-    world.nodes.forEach(node -> node.logsStuck = true);
-    rig.time.run(50 * Rig.EPOCH_MILLIS);
-    world.logRoomEpochs = 60;
-    long epoch = ledger.history().lastEpoch();
-
-    rig.time.run(10 * Rig.EPOCH_MILLIS);
-
-    KnownBug.breaks(() -> assertThat(gaps(ledger)).noneMatch(it -> it.number() > epoch + 3));
-  }
-
-  @Test
   void tasksMoveForSlowSpellsThatEndBeforeAMoveCanGain() {
     world.input = new ModelLoad(world, 3);
     Ledger ledger = rig.start("p", 8);

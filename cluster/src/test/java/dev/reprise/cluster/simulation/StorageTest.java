@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention and a full store, in simulated time. */
@@ -83,8 +84,8 @@ class StorageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {250, 1_000, 2_000})
-  void captureIsBackWithinTwoEpochsOfAFullStoreGettingRoom(long epochMillis) {
+  @CsvSource({"250, 8000", "1000, 8000", "2000, 8000", "250, 300", "500, 300", "1000, 300"})
+  void captureIsBackWithinTwoEpochsOfAFullStoreGettingRoom(long epochMillis, long fullMillis) {
     rig.status(
         World.submission("p", 3, Rig.ENDLESS, epochMillis, World.OPERATORS, Retention.DEFAULT));
     Ledger ledger = world.ledger("p");
@@ -92,7 +93,7 @@ class StorageTest {
     for (int trial = 0; trial < 10; trial++) {
       rig.time.run(20_000);
       world.shared.capacityBytes = 0;
-      rig.time.run(8_000 + 330 * trial);
+      rig.time.run(fullMillis + 330 * trial);
 
       world.shared.capacityBytes = Long.MAX_VALUE;
       long freed = rig.wall();
