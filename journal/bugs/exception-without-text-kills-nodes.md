@@ -23,6 +23,6 @@ The second at first passed without its fix, because it held up the wrong upload.
 **What failed on the way.** The plan was to have a halting node note its suspect in the store. That still loses a node each time that the note expires, or holds an innocent pipeline for good, so it was not built.
 Our first test really filled the heap. Both nodes then stood in the collector for over 10 s, and the client took the cluster for down, so the test now stages the error.
 
-**What remains.** `exit` by reflection still ends a node. While the heap fills, the node can stand still for many seconds. The neighbours on a node that is replaced restart from their last commits.
+**What remains.** `exit` by reflection [was mended later](exit-by-reflection-ends-the-node.md). While the heap fills, the node can stand still for many seconds. The neighbours on a node that is replaced restart from their last commits.
 
 **Cost.** A crash's message is compared only in its first 100,000 characters.

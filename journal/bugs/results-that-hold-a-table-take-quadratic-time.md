@@ -30,4 +30,7 @@ A collection of spares now ends at four million references, since each spare kee
 
 **Tests.** `JdkWitnessTest`, and `RemakingTest.manyResultsThatPointToALargeTableAreNotEachMadeAgain`.
 
-**What is left.** The time for a table is the number of results times its size. Results that hold a calendar, a reader or the like are still made again one by one.
+**What is left.** The time for a table is the number of results times its size. Results that hold a reader or the like are still made again one by one, since their state may lie outside the heap.
+
+**Calendars** were mended in 0.8.0, under `Rule.WITNESSED_CALENDARS`. They were opaque only because their dates and zones are in `sun.util.calendar`, which the generated readers now take too.
+The test is `JdkWitnessTest.aCalendarIsProvedUnchangedJustIfNeitherItNorItsZoneHasChanged`.

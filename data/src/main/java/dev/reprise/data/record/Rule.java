@@ -113,6 +113,9 @@ public enum Rule {
   /** A Java {@code String} gets the text of Parquet's unmarked bytes, and not their Base64. */
   UNMARKED_TEXT(8),
 
+  /** A record that holds a calendar or a time zone can be proved unchanged too. */
+  WITNESSED_CALENDARS(8),
+
   /** More records are proved unchanged, so fewer are made again and found not to repeat. */
   WIDER_WITNESS(7);
 

@@ -15,10 +15,12 @@ import dev.reprise.effects.OwnNetwork;
 import dev.reprise.effects.OwnProviders;
 import dev.reprise.effects.OwnSettings;
 import dev.reprise.effects.OwnSettings.Setting;
+import dev.reprise.effects.ReflectedExits;
 import dev.reprise.effects.code.Redirects.Redirect;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Method;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -40,12 +42,40 @@ final class Isolations {
     logins();
     network();
     providers();
+    exits();
     Stoppables.addTo(ALL);
     ALL.add("lang/management/ManagementFactory", "getPlatformMBeanServer", "", own(OwnBeans.class));
     ALL.add("javax/management/MBeanServerFactory", "findMBeanServer", STRING, own(OwnBeans.class));
   }
 
   private Isolations() {}
+
+  private static void exits() {
+    var exits = ClassDesc.of(ReflectedExits.class.getName());
+    var method = ClassDesc.of(Method.class.getName());
+    // The call stays where it is, since the JDK checks its caller's access.
+    ALL.add(
+        "lang/reflect/Method",
+        "invoke",
+        "*",
+        (call, code) -> {
+          code.dup2_x1().pop2().invokestatic(exits, "instead", MethodTypeDesc.of(method, method));
+          AS_IS.emit(call, code.dup_x2().pop());
+        });
+    String lookup = "lang/invoke/MethodHandles$Lookup";
+    ALL.add(
+        lookup, "findStatic findVirtual unreflect", "*", Redirects.then(AS_IS, exits, "instead"));
+    ALL.add(
+        lookup,
+        "bind",
+        "*",
+        (call, code) -> {
+          // From the receiver, name and type to the type, name, receiver and name, and back.
+          code.dup_x2().pop().dup_x1();
+          code.invokestatic(exits, "bindable", MethodTypeDesc.of(CD_Object, CD_Object, CD_String));
+          AS_IS.emit(call, code.dup_x2().pop().swap());
+        });
+  }
 
   private static void logins() {
     Redirect own = own(OwnLogins.class);

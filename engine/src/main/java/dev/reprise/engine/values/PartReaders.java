@@ -20,6 +20,7 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,7 +91,13 @@ final class PartReaders {
 
   PartReaders(int rules, boolean mayReadJdksFields) {
     seesAvroFixed = Rule.HIDDEN_CHANGES.isIn(rules);
-    plainPackages = mayReadJdksFields && Rule.WIDER_WITNESS.isIn(rules) ? PLAIN : Set.of();
+    plainPackages = new HashSet<>();
+    if (mayReadJdksFields && Rule.WIDER_WITNESS.isIn(rules)) {
+      plainPackages.addAll(PLAIN);
+    }
+    if (mayReadJdksFields && Rule.WITNESSED_CALENDARS.isIn(rules)) {
+      plainPackages.add("sun.util.calendar");
+    }
   }
 
   static PartReaders forRules(int rules) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.data.record.Rule;
 import java.io.StringReader;
 import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.GregorianCalendar;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -15,12 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Scanner;
+import java.util.TimeZone;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -90,6 +94,26 @@ class JdkWitnessTest {
         assertThat(before.provesUnchanged()).as("%s", each.getClass()).isFalse();
       }
     }
+  }
+
+  @Test
+  void aCalendarIsProvedUnchangedJustIfNeitherItNorItsZoneHasChanged() {
+    for (Consumer<Calendar> change :
+        List.<Consumer<Calendar>>of(
+            it -> it.set(Calendar.HOUR, 3),
+            it -> it.add(Calendar.MONTH, 1),
+            it -> it.setTimeInMillis(5),
+            it -> it.setLenient(false),
+            it -> it.getTimeZone().setRawOffset(1))) {
+      var calendar = new GregorianCalendar(TimeZone.getTimeZone("Europe/Paris"));
+      calendar.setTimeInMillis(1_800_000_000_000L);
+      assertThat(witness(calendar).provesUnchanged()).isTrue();
+      Witness before = witness(calendar);
+      change.accept(calendar);
+      assertThat(before.provesUnchanged()).isFalse();
+    }
+    assertThat(Witness.of(new PartReaders(7, true), new GregorianCalendar(), 10_000).isComplete())
+        .isFalse();
   }
 
   @Test

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A function calls System.exit by reflection.
+# A function has the JDK call System.exit.
 # Right: its task fails, and the node lives. With CONTROL=1 it calls it directly.
 # Marks: race
 . "$(dirname "$(readlink -f "$0")")/../lib.sh"; . "$HERE/../wild/common.sh"
@@ -8,7 +8,7 @@ package com.example;
 import dev.reprise.api.*;
 public final class Exits implements PipelineDefinition {
   static long exit(long n) {
-    try { System.class.getMethod("exit", int.class).invoke(null, 1); } catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
+    try { new java.beans.Statement(System.class, "exit", new Object[] {1}).execute(); } catch (Exception e) { throw new IllegalStateException(e); }
     return n;
   }
   public void define(Pipeline p) { p.read("in", Long.class).untimed().map(Long.class, Exits::exit).writeTo("out"); }
