@@ -57,7 +57,7 @@ Release 0.8.0 mends both that and [the wait for half of the room](bugs/recording
 A capture counts as saved only once the manifest lists it, and a listed one is never torn. Captures whose logs wait on a node are pending, so nothing that was confirmed is lost. Each becomes a gap with a reason, and its output has been published.
 They waited because the store was behind, which is the pressure under which gaps are allowed.
 
-The promises of at most two gaps for a fault, of no gap for a slow store, and of none for `SIGTERM` assume in turn that the store keeps up, that the nodes live, and that logs land within 20 s. They did so in 0.4.0 too.
+The promises of at most two gaps for a fault, of no gap for a slow store, and of none for `SIGTERM` assume in turn that the store keeps up, that the nodes live, and that logs land within 20 s. They did so in 0.4.0 too. [The last has since gone.](bugs/sigterm-gives-up-on-logs-that-are-landing.md)
 To keep such logs, a commit would have to wait for them, which is forbidden, or each would need a copy on another node. `LateCaptureTest.aNodeThatDiesTakesOnlyTheCapturesWhoseLogsItHeld` shows that no others go.
 
 ## Saturated cores

@@ -124,6 +124,10 @@ public final class Worker implements AutoCloseable {
     return running.isEmpty() || Carriers.CORES - busy >= cores;
   }
 
+  public boolean hasTasks() {
+    return !running.isEmpty();
+  }
+
   /** Whether tasks of this pipeline are running this jar here. */
   public boolean runs(Submission submission) {
     return running.stream()

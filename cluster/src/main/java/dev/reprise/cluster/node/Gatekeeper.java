@@ -14,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,9 @@ final class Gatekeeper {
 
   /** Oldest first. */
   private final SequencedMap<AccessLog.Line, Logged> recent = new LinkedHashMap<>();
+
+  /** The log grows only as lines are added, so a node trims it at its first line of each day. */
+  private long trimmedOnDay;
 
   Gatekeeper(Store store, Keyring keyring, Executor threads) {
     this.store = store;
@@ -70,6 +74,11 @@ final class Gatekeeper {
       logged =
           new Logged(line.timeMillis(), CompletableFuture.runAsync(() -> write(line), threads));
       recent.putLast(line.withoutTime(), logged);
+      long day = TimeUnit.MILLISECONDS.toDays(line.timeMillis());
+      if (day != trimmedOnDay) {
+        trimmedOnDay = day;
+        var _ = logged.written.thenRunAsync(this::trim, threads);
+      }
     }
     return logged.written;
   }
@@ -80,6 +89,14 @@ final class Gatekeeper {
     } catch (IOException e) {
       LOG.warn("The access log lacks '{}': {}", line, e.toString());
       throw new CompletionException(e);
+    }
+  }
+
+  private void trim() {
+    try {
+      AccessLog.trim(store);
+    } catch (IOException e) {
+      LOG.warn("Can't delete the access log's oldest days: {}", e.toString());
     }
   }
 

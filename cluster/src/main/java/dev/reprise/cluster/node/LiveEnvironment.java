@@ -175,6 +175,11 @@ final class LiveEnvironment implements Environment, Transport.Listener {
     return over;
   }
 
+  /** The share of its room that waiting logs take, or infinity while tasks may add to them. */
+  double logsLeft() {
+    return worker.hasTasks() ? Double.POSITIVE_INFINITY : worker.logRoomUsed();
+  }
+
   @Override
   public long wallMillis() {
     return clock.millis();

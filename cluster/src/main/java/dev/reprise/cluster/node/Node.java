@@ -35,8 +35,10 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -257,14 +259,36 @@ public final class Node implements AutoCloseable {
   /** Moves this node's work to others at a barrier, for as long as that is worth it, and leaves. */
   public void drainAndClose() {
     try {
-      CompletableFuture.anyOf(Objects.requireNonNull(environment).drain(), stopped)
-          .get(DRAINS_WITHIN.toSeconds(), TimeUnit.SECONDS);
+      LiveEnvironment live = Objects.requireNonNull(environment);
+      awaitDrain(CompletableFuture.anyOf(live.drain(), stopped), DRAINS_WITHIN, live::logsLeft);
     } catch (ExecutionException | TimeoutException e) {
       LOG.warn("Stopping although some work has not moved; it will restart from its last commit");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     close();
+  }
+
+  /**
+   * Waits again for as long as logs go on landing. A supervisor that loses patience then costs no
+   * more than giving up would.
+   *
+   * @param logsLeft how much is waiting for the store, or infinity while tasks run here
+   */
+  static void awaitDrain(Future<?> over, Duration patience, DoubleSupplier logsLeft)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    for (double before = Double.POSITIVE_INFINITY; ; ) {
+      try {
+        over.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+        return;
+      } catch (TimeoutException e) {
+        double left = logsLeft.getAsDouble();
+        if (left == 0 || left >= before) {
+          throw e;
+        }
+        before = left;
+      }
+    }
   }
 
   /** Leaves the cluster, which restarts this node's pipelines from their last commits. */

@@ -2,6 +2,8 @@ package dev.reprise.cluster.node;
 
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.store.Store;
@@ -11,9 +13,15 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node waits for before it says that it has stopped. */
 class StoppingTest {
@@ -51,6 +59,32 @@ class StoppingTest {
                 }
               });
     }
+  }
+
+  @Test
+  void aDrainWaitsForAsLongAsLogsGoOnLanding() {
+    var over = new CompletableFuture<Void>();
+    var left = new ArrayDeque<>(List.of(0.9, 0.6, 0.3));
+
+    assertThatCode(() ->
+            Node.awaitDrain(
+                over,
+                Duration.ZERO,
+                () -> {
+                  if (left.size() == 1) {
+                    over.complete(null);
+                  }
+                  return left.remove();
+                }))
+        .doesNotThrowAnyException();
+    assertThat(left).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, Double.POSITIVE_INFINITY})
+  void aDrainGivesUpIfNoLogLandsOrTasksStay(double left) {
+    assertThatThrownBy(() -> Node.awaitDrain(new CompletableFuture<>(), Duration.ZERO, () -> left))
+        .isInstanceOf(TimeoutException.class);
   }
 
   @Test

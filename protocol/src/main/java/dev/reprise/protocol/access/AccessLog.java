@@ -26,6 +26,9 @@ public final class AccessLog {
    */
   public static final long REPEAT_MILLIS = 60_000;
 
+  /** The lines of so many days are kept. Only days that have any count, so no clock can end more. */
+  private static final int DAYS_KEPT = 400;
+
   private static final String FOLDER = Store.PRIVATE + "log/";
   private static final int LONGEST_TEXT = 300;
 
@@ -81,6 +84,16 @@ public final class AccessLog {
   public static void append(Store store, Line line) throws IOException {
     store.put(
         nameAt(line.timeMillis) + UUID.randomUUID(), ByteBuffer.wrap(VersionedJson.seal(line)));
+  }
+
+  /** Deletes the oldest days' lines. */
+  public static void trim(Store store) throws IOException {
+    List<String> days = store.folders(FOLDER);
+    for (String day : days.subList(0, Math.max(0, days.size() - DAYS_KEPT))) {
+      for (Store.Listed line : store.list(FOLDER + day + "/", "")) {
+        store.delete(line.name());
+      }
+    }
   }
 
   /** For what an administrator does in the store itself, with no node. */
