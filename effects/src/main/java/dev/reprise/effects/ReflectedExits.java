@@ -9,7 +9,9 @@ import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;
 
-/** Puts {@link Redirected#exit} in place of an exit that a pipeline's code reaches by reflection. */
+/**
+ * Puts {@link Redirected#exit} in place of an exit that a pipeline's code reaches by reflection.
+ */
 public final class ReflectedExits {
   private static final MethodType STATIC = methodType(void.class, int.class);
   private static final MethodType OF_RUNTIME = STATIC.insertParameterTypes(0, Runtime.class);

@@ -26,7 +26,9 @@ public final class AccessLog {
    */
   public static final long REPEAT_MILLIS = 60_000;
 
-  /** The lines of so many days are kept. Only days that have any count, so no clock can end more. */
+  /**
+   * The lines of so many days are kept. Only days that have any count, so no clock can end more.
+   */
   private static final int DAYS_KEPT = 400;
 
   private static final String FOLDER = Store.PRIVATE + "log/";

@@ -2,7 +2,8 @@ package dev.reprise.store.upload;
 
 /**
  * How many bytes of logs a node may have under way, from their first byte to the store's answer.
- * Those that a {@link LogWindow} no longer counts can be aborted, but share the link until they are.
+ * Those that a {@link LogWindow} no longer counts can be aborted, but share the link until they
+ * are.
  *
  * <p>The budget rests at the <em>safe</em> bytes. While logs wait for it, each one that lands
  * promptly adds its size, and any other takes that much back. Not thread-safe.
@@ -78,7 +79,13 @@ final class LogBudget {
    * @param usualCommit in seconds. A commit is several requests, so a log that takes longer met a
    *     queue.
    */
-  void landed(long logBytes, double startedAt, double now, boolean queuing, boolean spent, double usualCommit) {
+  void landed(
+      long logBytes,
+      double startedAt,
+      double now,
+      boolean queuing,
+      boolean spent,
+      double usualCommit) {
     landedBytes = landedBytes * Math.exp(landedAt - now) + logBytes;
     landedAt = now;
     double took = now - startedAt;
