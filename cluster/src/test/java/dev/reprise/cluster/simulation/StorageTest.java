@@ -93,7 +93,7 @@ class StorageTest {
     for (int trial = 0; trial < 10; trial++) {
       rig.time.run(20_000);
       world.shared.capacityBytes = 0;
-      rig.time.run(fullMillis + 330 * trial);
+      rig.time.run(fullMillis + 330L * trial);
 
       world.shared.capacityBytes = Long.MAX_VALUE;
       long freed = rig.wall();

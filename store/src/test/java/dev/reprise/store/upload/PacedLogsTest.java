@@ -25,7 +25,7 @@ class PacedLogsTest {
   /** The window of an epoch of 250 ms. */
   private static final int WINDOW = 64 << 10;
 
-  private static final IOException NOT_THERE = new NoSuchFileException("log.none");
+  private final IOException notThere = new NoSuchFileException("log.none");
 
   private final List<Integer> parts = new CopyOnWriteArrayList<>();
   private final BlockingQueue<CompletableFuture<IOException>> reads = new LinkedBlockingQueue<>();
@@ -35,7 +35,7 @@ class PacedLogsTest {
   @AfterEach
   void close() {
     queue.close();
-    reads.forEach(read -> read.complete(NOT_THERE));
+    reads.forEach(read -> read.complete(notThere));
   }
 
   @Test
@@ -44,10 +44,10 @@ class PacedLogsTest {
 
     var first = reads.take();
     assertThat(parts).containsExactly(WINDOW);
-    first.complete(NOT_THERE);
+    first.complete(notThere);
     var second = reads.take();
     assertThat(parts).containsExactly(WINDOW, WINDOW);
-    second.complete(NOT_THERE);
+    second.complete(notThere);
 
     assertThat(log.get().name()).isEqualTo("log");
     assertThat(parts).containsExactly(WINDOW, WINDOW, 1);
@@ -58,7 +58,7 @@ class PacedLogsTest {
     var log = session.put(CAPTURE, "log", ByteBuffer.allocate(WINDOW + 1));
 
     reads.take().complete(new IOException("down"));
-    reads.take().complete(NOT_THERE);
+    reads.take().complete(notThere);
 
     assertThat(log.get().name()).isEqualTo("log");
     assertThat(parts).containsExactly(WINDOW, WINDOW, 1);
@@ -74,7 +74,7 @@ class PacedLogsTest {
     assertThatThrownBy(log::get).isInstanceOf(CancellationException.class);
     assertThat(session.put(CAPTURE, "next", ByteBuffer.allocate(2)).get().name()).isEqualTo("next");
     assertThat(parts).containsExactly(WINDOW, 2);
-    read.complete(NOT_THERE);
+    read.complete(notThere);
   }
 
   private Store store() {
