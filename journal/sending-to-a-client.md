@@ -15,4 +15,4 @@
 
 **What the existing machinery got wrong for this.** A node that finishes no part for 30 s has its shares published by the leader as well. A slow service makes that usual, and two nodes would then send the same records side by side. `Part.stillWorking` tells the leader that the call is alive.
 
-**Left out.** Records have no key that Reprise knows of, so `repair --apply` writes nothing to such an output, and `status` does not count the records that were set aside.
+**Left out.** Records have no key that Reprise knows of, so `repair --apply` writes nothing to such an output.

@@ -19,6 +19,6 @@ This is the rule `CLOCK_TIMERS`. `CountedClockTimers` keeps the old ways for old
 
 **What was set aside.** Following every series at the end would crash each pipeline that has a heartbeat. Firing clock timers first at the end, before the event-time ones, would miss the records that wait in `inTimeOrder`.
 
-**What remains.** A series that counts down in the key's value, or in a collection inside that value, is still cut short at the end. It is counted.
+**What remains.** A series that counts down in the key's value, or in a collection inside that value, is still cut short at the end. It is counted. Going on while the value changes would give each heartbeat that counts its beats a burst of them, up to the bound. Going on while a number falls serves only a value that is a bare number, and a balance that decays would take for ever. Running the series ahead and undoing it unless it ends would be right, but costs the whole bound for every key with a heartbeat. None was built.
 
 **Cost.** A record waits while its key's timer catches up on all the ticks that it missed. Not measured.

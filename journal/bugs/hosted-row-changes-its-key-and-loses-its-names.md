@@ -6,3 +6,4 @@
 - **Fix.** A copy remembers that its row was made by name, and is written so, as 0.7.0 wrote it. The names are left out only in keys and under a row's type. One text for all rows was rejected, since the keys of `keyBy` that 0.7.0 stored would not be found.
 - **Test.** `RowsTest`.
 - **Cost.** A small map for each copy of a row that was made by name. As in 0.7.0 and unlike on Flink, such a row is another key than one made by position. One with a field that was never set is another key than its copy.
+- **Why that stays open.** Release 0.7.0 stored both forms, each hashed to its own task, so one text for all rows orphans the state of jobs that are right today. No upgrade can move a key to another task, and the library can't tell whether an operator's state began under that release. A stop at the second form would need both to meet in one task. A mend needs a mark in the plan that an operator began with one form, which was not built. `RowsTest` expects the bug.

@@ -176,6 +176,18 @@ class RepairIT {
     assertThat(shell.ok("audit", "tolls").out()).contains("identical");
   }
 
+  @Test
+  void applyCanAnswerForAnOperatorsState() throws Exception {
+    submit();
+    cross(false, 20);
+    String rekeyed = "{lorry: 50, region: n}";
+
+    assertThat(apply(rekeyed).exitedWith(2).out()).contains("--keep-state bill");
+    assertThat(apply(rekeyed, "--keep-state=bill").exitedWith(2).err()).contains("NAME/OP");
+    apply(rekeyed, "--keep-state=tolls/bill").exitedWith(0);
+    assertThat(history().version().submission().parameters()).containsEntry("region", "n");
+  }
+
   private Shell.Result apply(String parameters, Object... options) throws Exception {
     Files.writeString(
         dir.resolve("tolls.yaml"),

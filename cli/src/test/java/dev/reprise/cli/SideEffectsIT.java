@@ -74,6 +74,12 @@ class SideEffectsIT {
     assertThat(sent).hasContent(before);
   }
 
+  @Test
+  void anAuditGoesOnToTheOtherTasks() throws Exception {
+    assertThat(run("audit writes").exitedWith(Exit.CANNOT_VERIFY).out())
+        .containsPattern("[1-9]\\d* tasks? identical .*, 0 diverged, 1 could not be verified");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"--chain LINE", "--output LINE", "--operator notify --epoch 1 --key D1"})
   void aFetchGivesItsBundleWithoutTheCall(String selection) throws Exception {

@@ -70,6 +70,7 @@ class TerminalTest {
             0,
             0,
             0,
+            0,
             null,
             0,
             0,

@@ -233,10 +233,20 @@ public final class Connectors {
   }
 
   private Address unresolved(String name, String url) {
+    return new Address(parsed(url).place(), optionsOf(url), pipeline, name);
+  }
+
+  private static Url parsed(String url) {
     Url parts = Url.parse(url);
     if (parts == null) {
       throw new IllegalArgumentException(url + " is not a URL");
     }
+    return parts;
+  }
+
+  /** The options of a connector's URL, with their secrets unresolved. */
+  public static Map<String, String> optionsOf(String url) {
+    Url parts = parsed(url);
     Map<String, String> options = new LinkedHashMap<>();
     for (String option : parts.query() == null ? new String[0] : parts.query().split("&", 0)) {
       String[] pair = option.split("=", 2);
@@ -245,6 +255,6 @@ public final class Connectors {
       }
       options.put(pair[0], URLDecoder.decode(pair[1].replace("+", "%2B"), UTF_8));
     }
-    return new Address(parts.place(), options, pipeline, name);
+    return options;
   }
 }

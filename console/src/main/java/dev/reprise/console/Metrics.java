@@ -93,6 +93,7 @@ final class Metrics {
     counter("epochs", "Committed epochs.", of, status.epoch());
     counter("source_records", "Input records in committed epochs.", of, status.sourceRecords());
     counter("late_records", "Late records in committed epochs.", of, status.lateRecords());
+    gauge("refused_records", "Records that lie in a refused-to folder.", of, status.setAside());
     gauge(
         "unpublished_epochs",
         "Committed epochs whose output is not published.",

@@ -78,6 +78,7 @@ class PagesTest {
         0,
         late,
         0,
+        0,
         null,
         0,
         0,

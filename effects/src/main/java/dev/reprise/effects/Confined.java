@@ -62,7 +62,7 @@ public final class Confined {
       Pattern.compile(
           "(java/lang/(Process[\\w$]*|ModuleLayer[\\w$]*)"
               + "|java/io/(File|File(Input|Output)Stream|FileReader|FileWriter|RandomAccessFile"
-              + "|Console|ObjectInputStream)|java/security/SecureClassLoader"
+              + "|Console)|java/security/SecureClassLoader"
               + "|java/util/((prefs|spi)/[\\w$]+|logging/(FileHandler|SocketHandler|LogManager)))\\..*"
               + "|java/lang/(Runtime|System)\\.(exec|load\\w*|inheritedChannel)\\(.*"
               + "|java/(lang/ClassLoader|util/zip/ZipFile|util/jar/JarFile)\\.<init>.*"
@@ -103,7 +103,7 @@ public final class Confined {
   /** What else a command that a user runs may call: it changes nothing outside the process. */
   private static final Pattern STAYS_IN_PROCESS =
       Pattern.compile(
-          "java\\.io\\.ObjectInputStream\\..*|java\\.util\\.zip\\.ZipFile\\.<init>"
+          "java\\.util\\.zip\\.ZipFile\\.<init>"
               + "|java\\.util\\.logging\\.LogManager\\.get\\w+|java\\.nio\\.file\\.Path\\.toRealPath"
               + "|java\\.nio\\.(channels\\.Channels|file\\.attribute\\.(BasicFileAttributes|FileTime))\\..*"
               + "|jdk\\.internal\\.misc\\.Unsafe\\..*|jdk\\.jfr\\.(Event\\..*|FlightRecorder\\.isAvailable)"

@@ -4,6 +4,7 @@ import static dev.reprise.flink.KeptWholeTest.fromState;
 import static dev.reprise.flink.KeptWholeTest.last;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.fixtures.KnownBug;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
@@ -64,6 +65,18 @@ class RowsTest {
                           .keyBy(TEXT, _ -> "")
                           .map("op", TEXT, it -> look.apply(it.left())))))
           .containsOnly("aa");
+    }
+  }
+
+  @Test
+  void equalRowsShouldBeOneKeyHoweverTheyWereMade() {
+    Row unset = Row.withNames();
+    unset.setField("k", "a");
+    Row set = Row.copy(unset);
+    set.setField("v", null);
+    for (Row other : List.of(Row.of("a", null), unset)) {
+      KnownBug.breaks(
+          () -> assertThat(FORM.keyOf(FORM.copy(other))).isEqualTo(FORM.keyOf(FORM.copy(set))));
     }
   }
 

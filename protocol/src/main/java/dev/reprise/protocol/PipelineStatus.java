@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceRecords the lines of input in committed epochs
  * @param lateRecords those that missed a window in committed epochs
  * @param droppedTimers the clock timers that the end of input left unfired
+ * @param setAside the records that its clients refused, and that lie in a folder for those
  * @param shortRows null unless an input has filled up rows of CSV in committed epochs
  * @param listed the retained epochs that have a capture
  * @param gaps the retained epochs that have none
@@ -60,6 +61,7 @@ public record PipelineStatus(
     long sourceRecords,
     long lateRecords,
     long droppedTimers,
+    long setAside,
     @Nullable ShortRows shortRows,
     long listed,
     long gaps,
@@ -91,6 +93,7 @@ public record PipelineStatus(
         0,
         0,
         List.of(),
+        0,
         0,
         0,
         0,
@@ -132,6 +135,7 @@ public record PipelineStatus(
         sourceRecords,
         lateRecords,
         droppedTimers,
+        setAside,
         shortRows,
         listed,
         gaps,

@@ -6,6 +6,7 @@ import dev.reprise.cli.terminal.IoOption;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.incident.audit.Auditor;
+import dev.reprise.incident.audit.SideEffects;
 import dev.reprise.store.Store;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +35,7 @@ public final class AuditCommand extends PipelineCommand {
     if (epochs < 1) {
       throw new IllegalArgumentException("--epochs must be 1 or more");
     }
-    io.confine(name, verdict -> Terminal.print(format.of(verdict)));
+    io.confine(name, verdict -> Terminal.print(format.of(verdict)), SideEffects::note);
     var summary =
         Auditor.audit(
             store,

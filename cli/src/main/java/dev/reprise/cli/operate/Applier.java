@@ -103,7 +103,11 @@ final class Applier {
 
   private final Map<Source, PipelineFile> compiled = new HashMap<>();
 
-  Applier(Store store, ClusterClient client) {
+  /** By pipeline, the operators whose state is to be kept whatever it now means. */
+  private final Map<String, List<String>> kept;
+
+  Applier(Store store, ClusterClient client, Map<String, List<String>> kept) {
+    this.kept = kept;
     this.store = store;
     this.client = client;
   }
@@ -335,7 +339,7 @@ final class Applier {
         0,
         false,
         List.of(),
-        List.of(),
+        kept.getOrDefault(wanted.name(), List.of()),
         wanted.freshness(),
         wanted.unsetIn(running),
         wanted.retentionAfter(running.retention()),

@@ -11,7 +11,10 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +48,12 @@ public final class ApplyCommand implements Callable<Integer> {
               + " `reprise try` does.")
   boolean tries;
 
+  @Option(
+      names = "--keep-state",
+      paramLabel = "NAME/OP",
+      description = "As for `upgrade`, for one operator of the pipeline with that name.")
+  List<String> kept = new ArrayList<>();
+
   @Mixin StoreOption storeOption;
   @Mixin FormatOption format;
   @Mixin IoOption io;
@@ -55,10 +64,11 @@ public final class ApplyCommand implements Callable<Integer> {
       io.confine();
     }
     List<Declaration> declared = DeclarationFiles.read(files);
+    Map<String, List<String>> keptByPipeline = keptIn(declared);
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
       client.overview();
-      var applier = new Applier(store, client);
+      var applier = new Applier(store, client, keptByPipeline);
       List<Applier.Applied> compared =
           Parallel.map(Thread::startVirtualThread, declared, applier::compare);
       int exit = Exit.OK;
@@ -78,6 +88,21 @@ public final class ApplyCommand implements Callable<Integer> {
       }
       return exit;
     }
+  }
+
+  /** It is an option, since in a file it would go on excusing every later change. */
+  private Map<String, List<String>> keptIn(List<Declaration> declared) {
+    Map<String, List<String>> operators = new HashMap<>();
+    for (String each : kept) {
+      String[] parts = each.split("/", 2);
+      if (parts.length < 2 || declared.stream().noneMatch(it -> it.name().equals(parts[0]))) {
+        throw new IllegalArgumentException(
+            "--keep-state takes NAME/OP, with the name of a pipeline in the files, and not "
+                + each);
+      }
+      operators.computeIfAbsent(parts[0], _ -> new ArrayList<>()).add(parts[1]);
+    }
+    return operators;
   }
 
   private static int exitCode(Applier.Applied result) {

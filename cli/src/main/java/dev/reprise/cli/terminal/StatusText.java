@@ -135,6 +135,13 @@ public final class StatusText {
               "timers    %,d on the clock were set after the input had ended, and never fired",
               status.droppedTimers()));
     }
+    if (status.setAside() > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "refused   %,d by a client, and set aside in refused-to",
+              status.setAside()));
+    }
     if (status.shortRows() != null) {
       lines.add("short     " + of(status.shortRows()));
     }

@@ -220,6 +220,7 @@ public final class Leader {
         || now.published() < now.lastEpoch()
         || LastCursors.due(now)
         || publisher.keptFiles.isBusy()
+        || publisher.setAside.isBusy()
         || context.now() - wroteAt < RestPolicy.AFTER_MILLIS) {
       return;
     }
@@ -697,6 +698,7 @@ public final class Leader {
         now.sourceRecords(),
         now.lateRecords(),
         now.snapshots().stream().mapToLong(TaskSnapshot::droppedTimers).sum(),
+        publisher.setAside.count(),
         ShortRows.in(now.snapshots()),
         now.epochTable().sum(EpochDigest::listed),
         now.epochTable().sum(EpochDigest::gaps),

@@ -50,6 +50,7 @@ final class Publisher {
   private static final long HUNG_MILLIS = 120_000;
 
   final KeptFileWatch keptFiles;
+  final SetAsideWatch setAside;
   private final Context context;
   private final RestoreGuard guard;
   private final Function<String, OutputPublisher> opener;
@@ -70,6 +71,7 @@ final class Publisher {
     this.context = context;
     this.guard = guard;
     keptFiles = new KeptFileWatch(context);
+    setAside = new SetAsideWatch(context);
     opener = output -> new OutputPublisher(context, manifest, guard, output, wake);
     movedAt = context.now();
   }
@@ -249,6 +251,7 @@ final class Publisher {
     }
     advance(history);
     keptFiles.step(history);
+    setAside.step(history, published);
     boolean over = history.ended() && published == history.lastEpoch();
     List<Map<String, String>> inUse = over ? List.of() : outputsInUse(history);
     Set<String> names = new TreeSet<>();

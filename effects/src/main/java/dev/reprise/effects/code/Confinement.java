@@ -31,7 +31,8 @@ final class Confinement {
   private Confinement() {}
 
   static byte[] addTo(byte[] bytes) {
-    return MethodBodies.replace(bytes, _ -> true, Confinement::copy);
+    return MethodBodies.replace(
+        Rewriter.bridgeReferences(bytes, it -> !allowed(it)), _ -> true, Confinement::copy);
   }
 
   private static void copy(CodeModel body, CodeBuilder code) {
@@ -41,7 +42,7 @@ final class Confinement {
             guard(call, code, ((CodeAttribute) body).maxLocals());
         case InvokeInstruction call when nameOf(call.method()).equals(ADDS_A_HOOK) ->
             callChecker(code.dup_x1().with(call), "dropHook", CD_Object);
-        case InvokeDynamicInstruction site -> {
+        case InvokeDynamicInstruction site -> { // A serializable reference has no bridge.
           for (var argument : site.invokedynamic().bootstrap().arguments()) {
             if (argument instanceof MethodHandleEntry target && !allowed(target.reference())) {
               refuse(target.reference(), code);

@@ -17,6 +17,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.constantpool.FieldRefEntry;
 import java.lang.classfile.constantpool.LoadableConstantEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
@@ -36,6 +37,9 @@ import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the {@link Redirects} to one class. No redirect changes the stack's shape at a branch, so
@@ -58,8 +62,31 @@ final class Rewriter {
 
   private final List<Bridge> bridges = new ArrayList<>();
 
-  private Rewriter(ClassModel model) {
+  private final Function<MemberRefEntry, Redirects.@Nullable Redirect> table;
+
+  /** Of the bridges' names. */
+  private final String prefix;
+
+  private Rewriter(
+      ClassModel model,
+      Function<MemberRefEntry, Redirects.@Nullable Redirect> table,
+      String prefix) {
     this.model = model;
+    this.table = table;
+    this.prefix = prefix;
+  }
+
+  /** Turns each reference to one of some methods into one to a bridge, which calls it. */
+  static byte[] bridgeReferences(byte[] bytes, Predicate<MemberRefEntry> chosen) {
+    ClassModel model = CLASS_FILES.parse(bytes);
+    Predicate<MemberRefEntry> isChosen = it -> !(it instanceof FieldRefEntry) && chosen.test(it);
+    for (PoolEntry entry : model.constantPool()) {
+      if (entry instanceof MethodHandleEntry target && isChosen.test(target.reference())) {
+        return new Rewriter(model, it -> isChosen.test(it) ? Redirects.AS_IS : null, "referred$")
+            .transform();
+      }
+    }
+    return bytes;
   }
 
   /** Returns the same array if the class has nothing to redirect. */
@@ -75,7 +102,7 @@ final class Rewriter {
       if (redirects(entry)
           || (entry instanceof MethodHandleEntry target && Stoppables.adds(target))
           || (entry instanceof MemberRefEntry member && Redirects.of(member) != null)) {
-        return new Rewriter(model).transform();
+        return new Rewriter(model, Redirects::of, "redirected$").transform();
       }
     }
     return bytes;
@@ -111,7 +138,7 @@ final class Rewriter {
           boolean constructor = call.name().equalsString("<init>");
           boolean leavesResult = !constructor || unconstructed > 0;
           unconstructed -= constructor && leavesResult ? 1 : 0;
-          if (Redirects.of(call.method()) == null) {
+          if (table.apply(call.method()) == null) {
             code.with(call);
           } else {
             redirect(
@@ -121,7 +148,7 @@ final class Rewriter {
           }
         }
         case FieldInstruction read
-            when read.opcode() == Opcode.GETSTATIC && Redirects.of(read.field()) != null ->
+            when read.opcode() == Opcode.GETSTATIC && table.apply(read.field()) != null ->
             redirect(
                 new Redirects.Call(
                     read.opcode(), read.field(), MethodTypeDesc.of(read.typeSymbol()), true),
@@ -139,14 +166,14 @@ final class Rewriter {
   }
 
   /** Whether redirects in place might take it past the JVM's limit, with the jumps they widen. */
-  private static boolean mayOutgrow(CodeAttribute body) {
+  private boolean mayOutgrow(CodeAttribute body) {
     int growth =
         body.elementStream()
             .mapToInt(element ->
                 switch (element) {
-                  case InvokeInstruction call when Redirects.of(call.method()) != null ->
+                  case InvokeInstruction call when table.apply(call.method()) != null ->
                       MOST_GROWTH;
-                  case FieldInstruction read when Redirects.of(read.field()) != null -> MOST_GROWTH;
+                  case FieldInstruction read when table.apply(read.field()) != null -> MOST_GROWTH;
                   case BranchInstruction _ -> WIDENING;
                   default -> 0;
                 })
@@ -160,7 +187,7 @@ final class Rewriter {
       String name = nameOf(new Bridge(call, call.asStatic()));
       code.invokestatic(model.thisClass().asSymbol(), name, call.asStatic(), isInterface());
     } else {
-      Objects.requireNonNullElse(Redirects.of(call.method()), Redirects.AS_IS).emit(call, code);
+      Objects.requireNonNullElse(table.apply(call.method()), Redirects.AS_IS).emit(call, code);
     }
   }
 
@@ -174,7 +201,7 @@ final class Rewriter {
     // A serializable reference is made by another method, and must keep its target's name.
     if (site.bootstrapMethod().methodName().equals("metafactory")
         && arguments.get(1) instanceof MethodHandleEntry target
-        && (Redirects.of(target.reference()) != null || (bound && Stoppables.adds(target)))) {
+        && (table.apply(target.reference()) != null || (bound && Stoppables.adds(target)))) {
       ConstantDesc[] changed = site.bootstrapArgs().toArray(ConstantDesc[]::new);
       Redirects.Call call = callOf(target);
       MethodTypeDesc type = call.asStatic();
@@ -212,7 +239,7 @@ final class Rewriter {
     if (!bridges.contains(bridge)) {
       bridges.add(bridge);
     }
-    return "redirected$" + bridges.indexOf(bridge);
+    return prefix + bridges.indexOf(bridge);
   }
 
   private void addBridges(ClassBuilder type) {

@@ -160,7 +160,7 @@ public final class LibraryHabits implements PipelineDefinition, BiFunction<Strin
       case "log" -> new FileHandler(with);
       case "process" -> new ProcessBuilder("touch", with).start().waitFor();
       case "socket" -> new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-      case "reference" -> (Predicate<File>) File::mkdir;
+      case "reference" -> ((Predicate<File>) File::mkdir).test(Path.of(with).toFile());
       case "constructor" -> PrintWriter.class.getConstructor(String.class).newInstance(with);
       case "method" ->
           Runtime.class

@@ -128,17 +128,17 @@ record EpochAudit(Archive archive, Capture capture, Jars jars, Scratch scratch, 
   private Pass passOverSteps(Plan.Task task) {
     try {
       if (capture.epoch().operators().contains(task.operator().name())) {
-        Pass replayed = replay(task);
+        Pass replayed = SideEffects.<@Nullable Pass>without(() -> replay(task));
         if (replayed != null) {
           return replayed;
         }
       }
-    } catch (IOException | CannotVerify | RuntimeException e) {
+    } catch (CannotVerify e) {
       LOG.warn(
           "{} of epoch {} will be replayed again: {}",
           task,
           capture.epoch().number(),
-          e.toString());
+          String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
     try {
       return new Pass(null, Map.of(), read(task));
@@ -208,6 +208,12 @@ record EpochAudit(Archive archive, Capture capture, Jars jars, Scratch scratch, 
     hash.putBytes(bytes.array(), bytes.from(), bytes.length());
   }
 
+  private Verdict judge(Bundle bundle, PipelineCode code) throws IOException, CannotVerify {
+    Verdict verdict =
+        StateDiff.explain(Replay.run(bundle, code, scratch, null), bundle, code, bundle, scratch);
+    return EarlierCopies.allowFor(verdict, bundle, code, scratch);
+  }
+
   /** A second replay that matches does not undo the first that didn't. */
   private Verdict exactly(Plan.Task task) {
     long epoch = capture.epoch().number();
@@ -219,10 +225,12 @@ record EpochAudit(Archive archive, Capture capture, Jars jars, Scratch scratch, 
       Verdict verdict;
       try (Bundle bundle = Bundle.open(file)) {
         PipelineCode code = jars.of(capture, new StepReader(capture, task).opening().header());
-        verdict =
-            StateDiff.explain(
-                Replay.run(bundle, code, scratch, null), bundle, code, bundle, scratch);
-        verdict = EarlierCopies.allowFor(verdict, bundle, code, scratch);
+        verdict = SideEffects.without(() -> judge(bundle, code));
+        if (code.refused() != null) { // Another task's refused call may have spoilt a static field.
+          try (PipelineCode fresh = code.again()) {
+            verdict = SideEffects.without(() -> judge(bundle, fresh));
+          }
+        }
       }
       Files.delete(file);
       if (verdict.verdict() == Verdict.Outcome.IDENTICAL) {

@@ -70,7 +70,11 @@ public final class NamedClasses {
   /** The methods by which a class writes itself for Java, for Kryo and for Flink. */
   private static final Pattern WRITER =
       Pattern.compile(
-          "write(Object|External)\\(Ljava/io/|write\\(L(com/esotericsoftware/|org/apache/flink/)");
+          "write(Object|External)\\(Ljava/io/|write\\(L(com/esotericsoftware/|org/apache/flink/)"
+              + "|serialize\\(.*Lorg/apache/flink/core/memory/DataOutputView;");
+
+  /** What a value's own serializer wrote. Its bytes may hold any class, and need not name it. */
+  private static final Pattern OPAQUE = Pattern.compile("#[\\p{L}\\p{N}_$.*]++\\('");
 
   /** How often a scan may lose its snapshot without having got to another key group. */
   private static final int MOST_STALLS = 3;
@@ -83,6 +87,9 @@ public final class NamedClasses {
 
   /** What has become of each class that no longer fits, by its name. */
   private final Map<String, String> unfit = new HashMap<>();
+
+  /** Those of them that are no functions, and no part of the hosting library. */
+  private final Set<String> storable = new TreeSet<>();
 
   private final Map<String, String> superclasses = new HashMap<>();
 
@@ -101,6 +108,9 @@ public final class NamedClasses {
                 : now.getCrc() == entry.getCrc() ? null : changeOf(name, old, parse(after, now));
         if (change != null) {
           unfit.put(name, change);
+          if (mayBeStored(name, old)) {
+            storable.add(name);
+          }
         }
       }
     }
@@ -199,6 +209,15 @@ public final class NamedClasses {
     return schema != null && TEXT.matcher(schema).find();
   }
 
+  private static boolean mayBeStored(String name, ClassModel type) {
+    return !name.startsWith("dev.reprise.flink.")
+        && Stream.concat(type.superclass().stream(), type.interfaces().stream())
+            .noneMatch(it ->
+                it.asInternalName()
+                    .matches(
+                        "org/apache/flink/.*(Function|Selector)|dev/reprise/api/PipelineDefinition"));
+  }
+
   private static boolean isClass(ZipEntry entry) {
     return entry.getName().endsWith(".class") && !entry.getName().startsWith("META-INF/");
   }
@@ -292,9 +311,11 @@ public final class NamedClasses {
 
   /** Why each class that a text names and that no longer fits does not. */
   List<String> unfitIn(String text) {
-    return Stream.concat(
+    return Stream.of(
             NAME.matcher(text).results().map(MatchResult::group),
-            SERIAL.matcher(text).results().flatMap(it -> serialized(it.group(1))))
+            SERIAL.matcher(text).results().flatMap(it -> serialized(it.group(1))),
+            OPAQUE.matcher(text).find() ? storable.stream() : Stream.<String>empty())
+        .flatMap(it -> it)
         .flatMap(name -> Stream.iterate(name, it -> it != null, superclasses::get))
         .filter(unfit::containsKey)
         .map(unfit::get)

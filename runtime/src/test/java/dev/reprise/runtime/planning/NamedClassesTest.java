@@ -9,6 +9,7 @@ import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,6 +101,29 @@ class NamedClassesTest {
     assertThat(new NamedClasses(old, jar(was.replace("Int", "Long"))).unfitIn("#shop.Refund('')"))
         .containsExactly("shop.Refund writes itself, and its code has changed");
     assertThat(new NamedClasses(old, jar("\n\n" + was)).unfitIn("shop.Refund{}")).isEmpty();
+  }
+
+  @Test
+  void whatAValuesOwnSerializerWroteMayHoldAnyClass() throws IOException {
+    NamedClasses changed = after("SMALL", "TINY");
+    assertThat(List.of("#shop.Refund('AA==')", "##shop.Refund('AA==')"))
+        .map(changed::unfitIn)
+        .containsOnly(List.of("shop.Size has lost its constant SMALL"));
+    assertThat(changed.unfitIn("shop.Refund{note:'#1'}")).isEmpty();
+  }
+
+  @Test
+  void andRestsOnTheCodeOfASerializerThatIsAClassOfItsOwn() throws IOException {
+    String was =
+        """
+        package org.apache.flink.core.memory;
+        interface DataOutputView { void writeInt(int n); }
+        class Packer { void serialize(String value, DataOutputView out) { out.writeInt(7); } }
+        """;
+    assertThat(new NamedClasses(jar(was), jar(was.replace("7", "8"))).unfitIn("##shop.Refund('')"))
+        .singleElement()
+        .asString()
+        .endsWith("Packer writes itself, and its code has changed");
   }
 
   record Kept() implements Serializable {}

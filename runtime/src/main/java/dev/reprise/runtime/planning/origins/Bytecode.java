@@ -12,6 +12,7 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -35,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ final class Bytecode {
     final String name;
     final MethodTypeDesc type;
     final boolean isStatic;
+    private final String signature;
     private final MethodModel model;
     private final List<Instruction> code = new ArrayList<>();
     private final Map<Label, Integer> places = new HashMap<>();
@@ -57,6 +60,7 @@ final class Bytecode {
       this.model = model;
       name = model.methodName().stringValue();
       type = model.methodTypeSymbol();
+      signature = name + type.descriptorString();
       isStatic = model.flags().has(AccessFlag.STATIC);
     }
 
@@ -88,7 +92,7 @@ final class Bytecode {
     }
 
     String signature() {
-      return name + type.descriptorString();
+      return signature;
     }
   }
 
@@ -101,6 +105,18 @@ final class Bytecode {
 
   private final ClassLoader jar;
   private final Map<Class<?>, List<Method>> methods = new HashMap<>();
+
+  // Each digest of a function that uses a library asks the same of thousands of classes.
+  private final Map<Class<?>, Map<String, Method>> bySignature = new HashMap<>();
+  private final Map<Class<?>, Map<String, List<Method>>> setters = new HashMap<>();
+  private final Map<Class<?>, Overrides> overrides = new HashMap<>();
+
+  /**
+   * The jar's instance methods that an object of one class has.
+   *
+   * @param outside the names of those that it has from outside the jar, whence they may be called
+   */
+  record Overrides(List<Method> methods, Set<String> outside) {}
 
   Bytecode(ClassLoader jar) {
     this.jar = jar;
@@ -152,11 +168,48 @@ final class Bytecode {
   @Nullable Method find(@Nullable Class<?> type, String name, MethodTypeDesc signature) {
     return type == null
         ? null
-        : lineage(type).stream()
-            .flatMap(it -> methodsOf(it).stream())
-            .filter(it -> it.name.equals(name) && it.type.equals(signature) && it.hasCode())
-            .findFirst()
-            .orElse(null);
+        : bySignature.computeIfAbsent(type, this::index).get(name + signature.descriptorString());
+  }
+
+  private Map<String, Method> index(Class<?> type) {
+    Map<String, Method> all = new HashMap<>();
+    inheritedBy(type).filter(Method::hasCode).forEach(it -> all.putIfAbsent(it.signature, it));
+    return all;
+  }
+
+  private Stream<Method> inheritedBy(Class<?> type) {
+    return lineage(type).stream().flatMap(it -> methodsOf(it).stream());
+  }
+
+  /** The methods of the class and its supertypes that set a static field with this name. */
+  List<Method> settersOf(Class<?> type, String field) {
+    return setters.computeIfAbsent(type, this::indexSetters).getOrDefault(field, List.of());
+  }
+
+  private Map<String, List<Method>> indexSetters(Class<?> type) {
+    Map<String, List<Method>> all = new HashMap<>();
+    for (Method method : inheritedBy(type).toList()) {
+      method.code().stream()
+          .filter(it -> it.opcode() == Opcode.PUTSTATIC)
+          .map(it -> ((FieldInstruction) it).name().stringValue())
+          .distinct()
+          .forEach(name -> all.computeIfAbsent(name, _ -> new ArrayList<>()).add(method));
+    }
+    return all;
+  }
+
+  Overrides overridesOf(Class<?> type) {
+    return overrides.computeIfAbsent(
+        type,
+        _ ->
+            new Overrides(
+                inheritedBy(type).filter(it -> !it.isStatic && isInJar(it.owner)).toList(),
+                lineage(type).stream()
+                    .filter(it -> !isInJar(it))
+                    .flatMap(it -> Stream.of(it.getDeclaredMethods()))
+                    .map(it -> it.getName())
+                    .filter(it -> !it.equals("define"))
+                    .collect(Collectors.toSet())));
   }
 
   /** The class that code of {@code user} means, or null if that is primitive or missing. */
@@ -293,7 +346,9 @@ final class Bytecode {
 
   /** A lambda's class is named by its address, which only those outside the jars share. */
   String nameOf(Class<?> type) {
-    return isInJar(type) ? type.getName().replaceFirst("/.*", "") : type.getName();
+    return type.isHidden() && isInJar(type)
+        ? type.getName().replaceFirst("/.*", "")
+        : type.getName();
   }
 
   private static DirectMethodHandleDesc targetOf(SerializedLambda form) {

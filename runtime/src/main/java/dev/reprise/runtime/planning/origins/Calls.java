@@ -226,7 +226,7 @@ final class Calls {
             && !arguments.isEmpty()
             && hasOnlyConstants(method.type)
             && arguments.stream().allMatch(Named.class::isInstance)
-        ? ValueOrigin.computed(new CodeDigest(version).method(method).finish(), arguments)
+        ? ValueOrigin.computed(version.digestOf(method), arguments)
         : result;
   }
 

@@ -9,20 +9,10 @@ import dev.reprise.engine.graph.FusedStep;
 import dev.reprise.engine.graph.TableHandle;
 import dev.reprise.runtime.planning.origins.Bytecode.Method;
 import java.lang.annotation.Annotation;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LookupSwitchInstruction;
-import java.lang.classfile.instruction.NewObjectInstruction;
-import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
-import java.lang.classfile.instruction.SwitchCase;
-import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
@@ -74,7 +64,7 @@ final class CodeDigest {
 
   private final Inspected version;
   private final Bytecode code;
-  private final MessageDigest digest = sha256();
+  private final StringBuilder texts = new StringBuilder();
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final List<Method> reached = new ArrayList<>();
   private final List<Object> held = new ArrayList<>();
@@ -137,12 +127,12 @@ final class CodeDigest {
       }
       List.copyOf(met).forEach(this::addOverrides);
     } while (methods < reached.size());
-    return HexFormat.of().formatHex(digest.digest());
+    return of(texts.toString());
   }
 
   private void write(@Nullable Object text) {
     String all = String.valueOf(text);
-    digest.update((all.length() + ":" + all).getBytes(UTF_8));
+    texts.append(all.length()).append(':').append(all);
   }
 
   CodeDigest value(@Nullable Object value) {
@@ -333,22 +323,12 @@ final class CodeDigest {
 
   /** The methods that the jar's code calls by name, and those that the JDK or Reprise may. */
   private void addOverrides(Class<?> type) {
-    Set<Class<?>> lineage = Bytecode.lineage(type);
-    Set<String> outside = new HashSet<>();
-    lineage.stream()
-        .filter(it -> !code.isInJar(it))
-        .flatMap(it -> Stream.of(it.getDeclaredMethods()))
-        .forEach(it -> outside.add(it.getName()));
-    outside.remove("define");
-    for (Class<?> each : lineage) {
-      for (Method method : code.methodsOf(each)) {
-        if (!method.isStatic
-            && code.isInJar(each)
-            && !numbers.containsKey(method)
-            && (called.contains(method.signature()) || outside.contains(method.name))) {
-          write(method.name);
-          method(method);
-        }
+    Bytecode.Overrides all = code.overridesOf(type);
+    for (Method method : all.methods()) {
+      if ((called.contains(method.signature()) || all.outside().contains(method.name))
+          && !numbers.containsKey(method)) {
+        write(method.name);
+        method(method);
       }
     }
   }
@@ -365,47 +345,18 @@ final class CodeDigest {
     return type.getName().startsWith("dev.reprise.") && !type.getName().startsWith(version.home);
   }
 
-  /** Whether what an instruction pushes goes straight into a call of Reprise. */
-  private static boolean isHandedOver(List<Instruction> code, int place) {
-    for (Instruction each : code.subList(place + 1, code.size())) {
-      if (each instanceof InvokeInstruction call) {
-        if (!call.name().equalsString("requireNonNull")) { // Of a method reference's receiver.
-          return call.owner().asInternalName().matches("dev/reprise/(api|flink)/.*");
-        }
-      } else if (each instanceof StoreInstruction
-          || each instanceof ReturnInstruction
-          || each.opcode().name().startsWith("PUT")) {
-        break;
-      }
-    }
-    return false;
-  }
-
   private void addCode(Method method) {
-    List<Instruction> all = method.code();
-    int next = 0;
-    for (Instruction each : all) {
-      int place = next++;
-      write(each instanceof ConstantInstruction ? "constant" : each.opcode());
-      switch (each) {
-        case InvokeDynamicInstruction it
-            when defining && Bytecode.targetOf(it) != null && isHandedOver(all, place) -> {}
-        case ConstantInstruction it
-            when defining
-                && it.constantValue() instanceof ClassDesc
-                && isHandedOver(all, place) -> {}
-        case ConstantInstruction it when it.constantValue() instanceof ClassDesc type ->
-            meet(Bytecode.load(method.owner, type));
-        case ConstantInstruction it -> write(it.typeKind() + " " + it.constantValue());
-        case BranchInstruction it -> write(method.placeOf(it.target()));
-        case LookupSwitchInstruction it -> addCases(method, it.cases(), it.defaultTarget());
-        case TableSwitchInstruction it -> addCases(method, it.cases(), it.defaultTarget());
-        case NewObjectInstruction it ->
-            meet(Bytecode.load(method.owner, it.className().asSymbol()));
-        case FieldInstruction it -> addField(method, it);
+    MethodOutline outline = version.outlines.computeIfAbsent(method, MethodOutline::of);
+    texts.append(outline.shape());
+    for (MethodOutline.Use use : outline.uses()) {
+      if (defining && use.handedOver()) {
+        continue;
+      }
+      switch (use.instruction()) {
+        case FieldInstruction it -> addField(method, it, use.owner(), use.type());
         case InvokeInstruction it ->
             addCall(
-                method.owner,
+                use.owner(),
                 it.owner().asSymbol(),
                 it.name().stringValue(),
                 it.typeSymbol(),
@@ -420,19 +371,9 @@ final class CodeDigest {
             }
           }
         }
-        default -> write(each);
+        default -> meet(use.owner());
       }
     }
-    for (var each : method.handlers()) {
-      write(each.catchType().map(it -> it.asInternalName()));
-      Stream.of(each.tryStart(), each.tryEnd(), each.handler())
-          .forEach(it -> write(method.placeOf(it)));
-    }
-  }
-
-  private void addCases(Method method, List<SwitchCase> cases, Label otherwise) {
-    write(method.placeOf(otherwise));
-    cases.forEach(it -> write(it.caseValue() + " " + method.placeOf(it.target())));
   }
 
   private void addHandle(Class<?> user, DirectMethodHandleDesc handle) {
@@ -444,7 +385,7 @@ final class CodeDigest {
       }
       default ->
           addCall(
-              user,
+              Bytecode.load(user, handle.owner()),
               handle.owner(),
               handle.methodName(),
               MethodTypeDesc.ofDescriptor(handle.lookupDescriptor()),
@@ -454,8 +395,11 @@ final class CodeDigest {
   }
 
   private void addCall(
-      Class<?> user, ClassDesc owner, String name, MethodTypeDesc type, boolean virtual) {
-    Class<?> declared = Bytecode.load(user, owner);
+      @Nullable Class<?> declared,
+      ClassDesc owner,
+      String name,
+      MethodTypeDesc type,
+      boolean virtual) {
     if (virtual) {
       called.add(name + type.descriptorString());
       meet(declared);
@@ -472,9 +416,9 @@ final class CodeDigest {
     }
   }
 
-  private void addField(Method user, FieldInstruction field) {
+  private void addField(
+      Method user, FieldInstruction field, @Nullable Class<?> owner, @Nullable Class<?> type) {
     String name = field.name().stringValue();
-    Class<?> owner = Bytecode.load(user.owner, field.owner().asSymbol());
     if (defining && owner != null && !user.name.equals(ConstantDescs.CLASS_INIT_NAME)) {
       statics.add(owner.getName() + "." + name);
     }
@@ -483,7 +427,7 @@ final class CodeDigest {
     } else {
       write(name);
       meet(owner);
-      meet(Bytecode.load(user.owner, field.typeSymbol())); // The JDK may call its toString.
+      meet(type); // The JDK may call its toString.
     }
     if (field.opcode() == Opcode.PUTFIELD && !user.name.equals("<init>")) {
       written.add(name);
@@ -504,13 +448,11 @@ final class CodeDigest {
             && !(ValueOrigin.isConstant(type) && startsByChance(owner))
             && addPlainValue(owner, name);
     boolean mayBeFilled = ValueOrigin.mayChange(type) && !name.startsWith("$");
-    for (Class<?> each : Bytecode.lineage(owner)) {
-      for (Method method : code.methodsOf(each)) {
-        boolean initializes = method.name.equals(ConstantDescs.CLASS_INIT_NAME);
-        if (sets(method, Opcode.PUTSTATIC, name) && !(known && initializes)) {
-          method(method);
-          mayBeFilled |= !initializes;
-        }
+    for (Method method : code.settersOf(owner, name)) {
+      boolean initializes = method.name.equals(ConstantDescs.CLASS_INIT_NAME);
+      if (!(known && initializes)) {
+        method(method);
+        mayBeFilled |= !initializes;
       }
     }
     if (isOwn && !known && (mayBeFilled || !isFinal(owner, name))) {

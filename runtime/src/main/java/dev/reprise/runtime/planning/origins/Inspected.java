@@ -1,6 +1,8 @@
 package dev.reprise.runtime.planning.origins;
 
 import dev.reprise.effects.code.RedirectingLoader;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ final class Inspected {
   /** A digest of the jar's files other than classes. */
   final String resources;
 
+  final Map<Bytecode.Method, MethodOutline> outlines = new HashMap<>();
+
+  private final Map<Bytecode.Method, String> digests = new HashMap<>();
   private @Nullable Defining defining;
 
   /**
@@ -43,6 +48,10 @@ final class Inspected {
         definition.getClassLoader() instanceof RedirectingLoader loader
             ? loader.inspectedClasses()
             : Set.of();
+  }
+
+  String digestOf(Bytecode.Method method) {
+    return digests.computeIfAbsent(method, it -> new CodeDigest(this).method(it).finish());
   }
 
   Defining defining() {

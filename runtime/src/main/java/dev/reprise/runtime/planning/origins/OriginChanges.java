@@ -8,6 +8,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.planning.origins.Origins.Past;
 import dev.reprise.runtime.planning.origins.Origins.Ways;
+import dev.reprise.store.Parallel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -60,8 +62,13 @@ public final class OriginChanges {
    * node.
    */
   public static @Nullable OriginChanges between(Program was, Program is) throws IOException {
-    Map<String, Summary> before = summariesOf(was);
-    Map<String, Summary> after = before == null ? null : summariesOf(is);
+    List<Optional<Map<String, Summary>>> both =
+        Parallel.map(
+            it -> Thread.ofPlatform().daemon().start(it),
+            List.of(was, is),
+            it -> Optional.ofNullable(summariesOf(it)));
+    Map<String, Summary> before = both.getFirst().orElse(null);
+    Map<String, Summary> after = both.getLast().orElse(null);
     return before == null || after == null ? null : new OriginChanges(before, after);
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.fixtures.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -161,6 +162,12 @@ class OriginChangesTest {
     var is = new OriginChanges.Program(jarOf(program.replace("* 2", "* 3")), Map.of());
     assertThat(requireNonNull(OriginChanges.between(was, is)).changedFoldsOf("window"))
         .containsExactly("aggregate 1");
+  }
+
+  @Test
+  void aFixBeforeAKeyFromATableCastsDoubtThoughItKeepsTheKey() throws IOException {
+    OriginChanges changes = edited("shop.region(), sale.cents()", "shop.region(), -sale.cents()");
+    KnownBug.breaks(() -> assertThat(changes.mayChangeKeysOf("place")).isFalse());
   }
 
   @Test
