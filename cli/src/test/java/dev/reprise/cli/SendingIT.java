@@ -119,7 +119,7 @@ class SendingIT {
     awaitAll(service);
     JsonNode record = Json.MAPPER.readTree(Outputs.await(aside, 1).getFirst());
     assertThat(record.get("record").get("account").asText()).isEqualTo("debtor");
-    awaitStatus("refused   1 by a client");
+    awaitStatus("\"setAside\":1,");
     return record.get("id").asText();
   }
 
