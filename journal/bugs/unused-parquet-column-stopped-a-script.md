@@ -6,7 +6,7 @@
 
 **Cause.** The reader threw as it assembled the row, and a script's input reads every column.
 
-**Fix.** The reader hands on a `BadValue`, which the row's line has as an object that says what is wrong. No reader of a scalar takes that, so only a record whose field is used fails. A column of `BYTES` gets the text's bytes. We did not write NULL for unused columns, since a replay of a fix that reads one would then be silently wrong. A map's bad key still stops the input, because a line has no place for it.
+**Fix.** The reader hands on a `BadValue`, which the row's line has as an object that says what is wrong. No reader of a scalar takes that, so only a record whose field is used fails. A column of `BYTES` gets the text's bytes. We did not write NULL for unused columns, since a replay of a fix that reads one would then be silently wrong. That marker [had faults of its own](parquet-json-and-maps-were-refused-or-misread.md).
 
 **Test.** The two of `ForeignTablesIT` whose names have `StopsOnlyAQuery`.
 

@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -36,11 +37,22 @@ final class AbsentColumns {
       }
       ColumnPaths.visit(columns, (path, _) -> found.add(path));
       absent.removeAll(found);
+      columns.forEach(it -> removeUndeclared(it.name(), it.type(), absent));
     }
     if (!absent.isEmpty() && !found.isEmpty()) {
       throw new IllegalArgumentException(
           "no file in %s has the column %s, so it would be NULL in every row. They have %s. Mend its name, or write CAST(NULL AS its type) in its place"
               .formatted(source.folder.url(), absent.iterator().next(), found));
+    }
+  }
+
+  /** A file does not declare the fields within JSON or a map, so it may have any. */
+  private static void removeUndeclared(String path, RowSchema.Type type, Set<String> absent) {
+    switch (type.name()) {
+      case JSON, MAP -> absent.removeIf(it -> it.startsWith(path + "."));
+      case LIST -> removeUndeclared(path, type.parts().getLast().type(), absent);
+      default ->
+          type.parts().forEach(it -> removeUndeclared(path + "." + it.name(), it.type(), absent));
     }
   }
 }

@@ -37,10 +37,7 @@ public final class RowLines {
       if (value == null) {
         out.writeLowBytes('n' | 'u' << 8 | 'l' << 16 | 'l' << 24, 4);
       } else if (value instanceof BadValue bad) {
-        // No reader of a scalar takes an object.
-        out.write("{\"bad\":".getBytes(UTF_8));
-        JsonOutput.writeString(bad.why(), out);
-        out.writeByte('}');
+        write(bad, out);
       } else {
         print(value, out);
       }
@@ -87,6 +84,13 @@ public final class RowLines {
       printers[i].printOrNull(values.get(i), out);
     }
     out.writeByte('}');
+  }
+
+  /** No reader of a scalar, a map or a row takes an array, and no list has both these items. */
+  private static void write(BadValue bad, ByteWriter out) {
+    out.write("[{\"bad\":".getBytes(UTF_8));
+    JsonOutput.writeString(bad.why(), out);
+    out.write("},[]]".getBytes(UTF_8));
   }
 
   private static Printer printer(RowSchema.Type type, RowSchema.Type wanted) {
@@ -182,6 +186,11 @@ public final class RowLines {
       out.writeByte('{');
       int start = out.size();
       for (var entry : ((Map<?, ?>) map).entrySet()) {
+        if (entry.getKey() instanceof BadValue key) {
+          out.size(start - 1);
+          write(key, out);
+          return;
+        }
         if (out.size() > start) {
           out.writeByte(',');
         }
@@ -198,7 +207,6 @@ public final class RowLines {
       case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
       case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
       case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
-      case BadValue key -> throw new IllegalArgumentException(key.why());
       default -> scalar.toString();
     };
   }

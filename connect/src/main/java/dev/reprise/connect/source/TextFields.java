@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * @param change null if the value stays as it is
  */
 record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
-  /** No reader of text takes this, so it fails only a record whose field is used. */
-  private static final String NO_TEXT = "{\"bytes\":\"not UTF-8\"}";
-
   /** {@code wanted} are the fields of the type that reads the rows, whose texts count as chosen. */
   static TextFields of(List<Field> columns, List<Field> wanted, FileChoices choices) {
     Set<String> strings = new HashSet<>();
@@ -63,7 +60,7 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
   private static TextFields of(
       RowSchema.Type type, String path, Set<String> text, Set<String> bytes) {
     if (type.name() == TypeName.BYTES && text.contains(path)) {
-      return new TextFields(RowSchema.Type.of(TypeName.JSON), it -> json((byte[]) it));
+      return new TextFields(RowSchema.Type.of(TypeName.JSON), it -> json(decoded((byte[]) it, path)));
     } else if (type.name() == TypeName.JSON && text.contains(path)) {
       return new TextFields(RowSchema.Type.of(TypeName.STRING), null);
     } else if ((type.name() == TypeName.STRING || type.name() == TypeName.JSON)
@@ -79,7 +76,7 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
               : path.isEmpty() ? field.name() : path + "." + field.name();
       parts.add(
           type.name() == TypeName.MAP && parts.isEmpty()
-              ? ofKeys(field.type(), text.contains(path + ".key"))
+              ? ofKeys(field.type(), path + ".key", text)
               : of(field.type(), inner, text, bytes));
       fields.add(new Field(field.name(), parts.getLast().type, field.nullable()));
     }
@@ -88,18 +85,10 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
         parts.stream().allMatch(it -> it.change == null) ? null : value -> changed(value, parts));
   }
 
-  private static TextFields ofKeys(RowSchema.Type type, boolean text) {
-    return type.name() != TypeName.BYTES || !text
-        ? new TextFields(type, null)
-        : new TextFields(
-            RowSchema.Type.of(TypeName.STRING),
-            it -> {
-              try {
-                return decoded((byte[]) it);
-              } catch (CharacterCodingException e) {
-                throw new IllegalArgumentException("a map's key is not UTF-8", e);
-              }
-            });
+  private static TextFields ofKeys(RowSchema.Type type, String path, Set<String> text) {
+    return type.name() == TypeName.BYTES && text.contains(path)
+        ? new TextFields(RowSchema.Type.of(TypeName.STRING), it -> decoded((byte[]) it, path))
+        : new TextFields(type, null);
   }
 
   private static Object changed(Object value, List<TextFields> parts) {
@@ -120,17 +109,21 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
         : text.toString().getBytes(UTF_8);
   }
 
-  private static String json(byte[] bytes) {
-    try {
-      var out = new ByteWriter();
-      JsonOutput.writeString(decoded(bytes), out);
-      return new String(out.toArray(), UTF_8);
-    } catch (CharacterCodingException _) {
-      return NO_TEXT;
+  private static Object json(Object decoded) {
+    if (!(decoded instanceof String text)) {
+      return decoded;
     }
+    var out = new ByteWriter();
+    JsonOutput.writeString(text, out);
+    return new String(out.toArray(), UTF_8);
   }
 
-  private static String decoded(byte[] bytes) throws CharacterCodingException {
-    return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+  /** Returns a string or a {@link BadValue}. */
+  private static Object decoded(byte[] bytes, String path) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      return new BadValue("'%s' has bytes that are not UTF-8".formatted(path), bytes);
+    }
   }
 }

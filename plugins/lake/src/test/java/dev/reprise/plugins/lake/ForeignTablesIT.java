@@ -1,5 +1,6 @@
 package dev.reprise.plugins.lake;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -132,6 +133,66 @@ class ForeignTablesIT {
     assertThat(select("n", "n INT, s STRING")).containsExactly("[7]");
     assertThat(select("TO_BASE64(s)", "s BYTES")).containsExactly("[6Q==]");
     assertThatThrownBy(() -> select("s", "s STRING")).hasMessageContaining("not UTF-8");
+  }
+
+  @Test
+  void jsonAndMapsCanBeReadAsRows() throws Exception {
+    DuckDb.run(
+        "COPY (SELECT '{\"a\":\"x\"}'::JSON j, MAP {'b': 'y'} m) TO '%s/a.parquet'"
+            .formatted(Files.createDirectory(dir.resolve("t"))));
+
+    assertThat(select("j.a, m.b", "j ROW<a STRING>, m ROW<b STRING>")).containsExactly("[x, y]");
+  }
+
+  @Test
+  void jsonThatIsNotUtf8IsNoMap() throws Exception {
+    var schema = MessageTypeParser.parseMessageType("message m { required binary j (JSON); }");
+    Path file = Files.createDirectory(dir.resolve("t")).resolve("part-0");
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+      var latin = Binary.fromConstantByteArray("{\"a\":\"é\"}".getBytes(ISO_8859_1));
+      writer.write(new SimpleGroup(schema).append("j", latin));
+    }
+
+    for (String type : List.of("MAP<STRING, STRING>", "ARRAY<MAP<STRING, STRING>>")) {
+      assertThatThrownBy(() -> select("j", "j " + type)).hasMessageContaining("not UTF-8");
+    }
+  }
+
+  @Test
+  void aKeyThatIsNotUtf8StopsOnlyAQueryThatUsesItsMap() throws Exception {
+    var schema =
+        MessageTypeParser.parseMessageType(
+            """
+            message m {
+              required int32 n;
+              required group marked (MAP) {
+                repeated group key_value { required binary key (STRING); required int32 value; }
+              }
+              required group bare (MAP) {
+                repeated group key_value { required binary key; required int32 value; }
+              }
+            }
+            """);
+    Path file = Files.createDirectory(dir.resolve("t")).resolve("part-0");
+    List<String> maps = List.of("marked", "bare");
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+      var row = new SimpleGroup(schema).append("n", 7);
+      for (String name : maps) {
+        var map = row.addGroup(name);
+        map.addGroup("key_value").append("key", "sound").append("value", 1);
+        var latin = Binary.fromConstantByteArray(new byte[] {(byte) 0xE9});
+        map.addGroup("key_value").append("key", latin).append("value", 2);
+      }
+      writer.write(row);
+    }
+
+    String columns = "n INT, marked MAP<STRING, INT>, bare MAP<STRING, INT>";
+    assertThat(select("n", columns)).containsExactly("[7]");
+    for (String name : maps) {
+      assertThatThrownBy(() -> select(name, columns)).hasMessageContaining("not UTF-8");
+    }
   }
 
   @Test

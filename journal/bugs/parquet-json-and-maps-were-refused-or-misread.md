@@ -1,0 +1,13 @@
+# Parquet's JSON and maps were refused or misread
+
+**Found by** an independent tester, a model, in two fixes of this round. None of it was released.
+
+**How it showed.** A JSON column that a script declared as a `ROW` was refused with "no file has the column j.a". JSON that was not UTF-8, declared as a map, gave the row `{bad=...}`. A map's key that was not UTF-8 stopped the input, even if no query used the map.
+
+**Cause.** `AbsentColumns` knew only the paths that a file declares. The marker of a bad value was an object, which a map's reader takes, and a key had no place for one.
+
+**Fix.** Any path beneath JSON or a map counts as found. The marker is an array of an object and an array, which no typed reader takes, and it stands for the whole of a map that has a bad key. Unmarked bytes that are read as text use the same marker, in place of two ways of their own.
+
+**Test.** The three of `ForeignTablesIT` whose names begin with `json` and `aKeyThat`. Each failed before.
+
+**Cost.** One check of each key's class, which was not timed.
