@@ -44,9 +44,6 @@ import org.apache.kafka.common.utils.internals.LogContext;
 final class BrokerClient implements AutoCloseable {
   private static final long POLL_MILLIS = 50;
 
-  /** By then, another broker may have taken over from one that refuses connections. */
-  private static final long REFUSED_MILLIS = 1_000;
-
   /** Each says that nothing was done, and that it can be shortly. */
   private static final Set<Errors> NOT_YET =
       Set.of(
@@ -57,6 +54,7 @@ final class BrokerClient implements AutoCloseable {
   private static final long RETRY_NANOS = 3_000_000;
 
   private final Metrics metrics = new Metrics();
+  private final Settings settings;
   private final NetworkClient client;
   final int timeoutMillis;
 
@@ -64,6 +62,7 @@ final class BrokerClient implements AutoCloseable {
   private long coordinatorIsNewUntil = System.nanoTime();
 
   BrokerClient(Settings settings) {
+    this.settings = settings;
     AdminClientConfig config = settings.connection();
     timeoutMillis = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
     client =
@@ -114,8 +113,19 @@ final class BrokerClient implements AutoCloseable {
     return answers;
   }
 
-  /** Sends each request once, and waits for all the answers. */
+  /**
+   * Sends each request once, and waits for all the answers. It connects again until its time is up,
+   * unless the broker has left the cluster, so that another has taken over.
+   */
   List<AbstractResponse> ask(Map<Node, ? extends AbstractRequest.Builder<?>> requests)
+      throws IOException {
+    try (var roster = new BrokerRoster(settings)) {
+      return ask(requests, roster);
+    }
+  }
+
+  private List<AbstractResponse> ask(
+      Map<Node, ? extends AbstractRequest.Builder<?>> requests, BrokerRoster roster)
       throws IOException {
     Map<Node, AbstractRequest.Builder<?>> unsent = new HashMap<>(requests);
     List<AbstractResponse> answers = new ArrayList<>();
@@ -127,8 +137,7 @@ final class BrokerClient implements AutoCloseable {
           send(broker, Objects.requireNonNull(unsent.remove(broker)));
         } else if (isThrottled(broker)) {
           start = Time.SYSTEM.hiResClockMs(); // It has answered, and asked for this wait.
-        } else if (Time.SYSTEM.hiResClockMs() - start
-            > (client.connectionFailed(broker) ? REFUSED_MILLIS : timeoutMillis)) {
+        } else if (Time.SYSTEM.hiResClockMs() - start > timeoutMillis || roster.lacks(broker)) {
           throw new IOException("can't reach the broker " + broker);
         }
       }

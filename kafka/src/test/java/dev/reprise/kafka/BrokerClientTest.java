@@ -20,6 +20,8 @@ import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -32,6 +34,7 @@ import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Against a broker that names itself as a coordinator three requests before it acts as one. */
 class BrokerClientTest {
@@ -42,6 +45,7 @@ class BrokerClientTest {
   @AutoClose private final BrokerClient client;
   private final Node broker;
   private final AtomicInteger heartbeats = new AtomicInteger();
+  private final AtomicInteger toDrop = new AtomicInteger();
 
   BrokerClientTest() throws IOException {
     server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
@@ -53,7 +57,7 @@ class BrokerClientTest {
             "socket.connection.setup.timeout.max.ms", "300000");
     var address = new Address("127.0.0.1:" + broker.port() + "/topic", patient, "test", "out");
     client = new BrokerClient(new Settings(address, List.of()));
-    Thread.ofPlatform().daemon().start(this::serve);
+    Thread.ofPlatform().daemon().start(this::accept);
   }
 
   @Test
@@ -69,8 +73,40 @@ class BrokerClientTest {
     assertThat(heartbeats).hasValue(1);
   }
 
-  private void serve() {
-    try (Socket socket = server.accept()) {
+  /** The client's pauses between so many connections add up to well over a second. */
+  @Test
+  void aBrokerThatDropsABurstOfConnectionsIsWaitedFor() throws IOException {
+    toDrop.set(9);
+    assertThat(client.ask(Map.of(broker, HEARTBEAT))).hasSize(1);
+  }
+
+  @Test
+  @Timeout(200)
+  void aBrokerThatHasLeftTheClusterIsNotWaitedFor() throws IOException {
+    try (var silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      var left = new Node(2, "127.0.0.1", silent.getLocalPort());
+      assertThatThrownBy(() -> client.ask(Map.of(left, HEARTBEAT)))
+          .hasMessageContaining("can't reach");
+    }
+  }
+
+  private void accept() {
+    try {
+      while (true) {
+        Socket socket = server.accept();
+        if (toDrop.getAndDecrement() > 0) {
+          socket.close();
+        } else {
+          Thread.ofPlatform().daemon().start(() -> serve(socket));
+        }
+      }
+    } catch (IOException closed) {
+      // The test is over.
+    }
+  }
+
+  private void serve(Socket socket) {
+    try (socket) {
       var in = new DataInputStream(socket.getInputStream());
       var out = new DataOutputStream(socket.getOutputStream());
       while (true) {
@@ -95,10 +131,17 @@ class BrokerClientTest {
     return switch (question) {
       case API_VERSIONS -> {
         var versions = new ApiVersionsResponseData();
-        for (ApiKeys key : List.of(ApiKeys.FIND_COORDINATOR, ApiKeys.HEARTBEAT)) {
+        for (ApiKeys key : List.of(ApiKeys.FIND_COORDINATOR, ApiKeys.HEARTBEAT, ApiKeys.METADATA)) {
           versions.apiKeys().add(ApiVersionsResponse.toApiVersion(key));
         }
         yield versions;
+      }
+      case METADATA -> {
+        var cluster = new MetadataResponseData().setClusterId("cluster").setControllerId(1);
+        cluster
+            .brokers()
+            .add(new MetadataResponseBroker().setNodeId(1).setHost(broker.host()).setPort(broker.port()));
+        yield cluster;
       }
       case FIND_COORDINATOR ->
           FindCoordinatorResponse.prepareResponse(Errors.NONE, "group", broker).data();

@@ -158,7 +158,6 @@ public final class Brokers implements AutoCloseable {
     log.cleaner.backoff.ms=500
     log.segment.delete.delay.ms=500
     auto.create.topics.enable=false
-    socket.listen.backlog.size=1024
     socket.send.buffer.bytes=-1
     socket.receive.buffer.bytes=-1
     offsets.topic.replication.factor=%5$d

@@ -245,10 +245,6 @@ final class NumberedOutput {
             "transaction.timeout.ms",
             "900000",
             "request.timeout.ms",
-            "60000",
-            "socket.connection.setup.timeout.ms",
-            "60000",
-            "socket.connection.setup.timeout.max.ms",
             "60000");
     return (ParallelSink)
         new KafkaConnector()

@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -39,9 +38,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,9 +55,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class TornIT {
   private static final String UP = "brokers";
 
-  /** JUnit's pool grows for each test that waits for Kafka, so all would start at once. */
-  private static final Semaphore TURNS = new Semaphore(4);
-
   @TempDir static Path dir;
   private static Brokers brokers;
   private static Kafka kafka;
@@ -70,17 +64,6 @@ class TornIT {
     brokers = new Brokers(dir, 2, Brokers.Controller.APART, Brokers.PATIENT);
     kafka = new Kafka(brokers);
     kafka.awaitCoordinators();
-    keyed("first").publishInTime(1); // Brokers connect to each other for their first transaction.
-  }
-
-  @BeforeEach
-  void awaitTurn() {
-    TURNS.acquireUninterruptibly();
-  }
-
-  @AfterEach
-  void endTurn() {
-    TURNS.release();
   }
 
   @AfterAll
