@@ -13,7 +13,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  */
 record CursorNote(String topicId, int leaderEpoch, boolean exact) {
   static CursorNote of(Cursor cursor) {
-    String[] words = cursor.note().split(" ", -1);
+    String[] words = SkippedOffsets.IN_NOTE.matcher(cursor.note()).replaceFirst("").split(" ", -1);
     return new CursorNote(
         words[0],
         words.length > 1 ? Integer.parseInt(words[1]) : RecordBatch.NO_PARTITION_LEADER_EPOCH,

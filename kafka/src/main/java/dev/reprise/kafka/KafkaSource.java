@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -51,6 +52,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   private final Settings settings;
   private final boolean bounded;
   private final boolean tellsPlaces;
+  private final boolean resets;
   private final boolean skipsLosses;
   private final IsolationLevel isolation;
   private final String group;
@@ -58,6 +60,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   private final Topics topics;
   private final Leaders leaders;
   private final Map<TopicPartition, Uuid> opened = new HashMap<>();
+  private final Map<TopicPartition, SkippedOffsets> skipped = new LinkedHashMap<>();
   private Map<TopicPartition, Topics.Place> places;
   private @Nullable KafkaFuture<Map<TopicPartition, Topics.Place>> survey;
   private long surveyedAt = System.nanoTime();
@@ -66,7 +69,9 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     settings = new Settings(address, OPTIONS);
     bounded = settings.choice("follow", "true", "false").equals("false");
     tellsPlaces = settings.choice("place", "none", "header").equals("header");
-    skipsLosses = settings.choice("auto.offset.reset", "none", "earliest").equals("earliest");
+    resets = settings.choice("auto.offset.reset", "none", "earliest").equals("earliest");
+    // A new group needs the option to begin at all, so there it is no consent to later losses.
+    skipsLosses = resets && !settings.option("start", "earliest").equals("group");
     String level = settings.choice("isolation.level", "read_committed", "read_uncommitted");
     isolation = IsolationLevel.valueOf(level.toUpperCase(Locale.ROOT));
     group = group(settings, address);
@@ -108,7 +113,12 @@ final class KafkaSource implements Source, PartitionReader.Owner {
             .offsets(places, EARLIEST_TIMESTAMP)
             .forEach((partition, first) -> starts.put(partition, new Offset(first.offset(), -1)));
         if (start.equals("group")) {
-          starts.putAll(offsetsOfGroup());
+          offsetsOfGroup()
+              .forEach((partition, at) ->
+                  starts.merge(
+                      partition,
+                      at,
+                      (first, _) -> resets && at.offset() < first.offset() ? first : at));
         }
       }
       default -> starts.putAll(leaders.offsets(places, millis(start)));
@@ -129,7 +139,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
         .stableOffsetsOf(group, places.keySet())
         .forEach((partition, at) ->
             offsets.put(partition, new Offset(at.offset(), at.leaderEpoch().orElse(-1))));
-    if (offsets.isEmpty() && !skipsLosses) {
+    if (offsets.isEmpty() && !resets) {
       throw new IllegalArgumentException(
           "start=group, but the group %s has no offsets in %s".formatted(group, settings.topics));
     }
@@ -148,7 +158,24 @@ final class KafkaSource implements Source, PartitionReader.Owner {
 
   @Override
   public Optional<String> holdUp() {
-    return fetcher.holdUp(System.nanoTime());
+    return fetcher.holdUp(System.nanoTime()).or(this::skippedNotice);
+  }
+
+  private Optional<String> skippedNotice() {
+    return skipped.entrySet().stream()
+        .findFirst()
+        .map(it ->
+            "the input went on without records that Kafka had lost, from offset %d to %d of %s%s. Upgrade the pipeline without auto.offset.reset to clear this, and to stop at the next loss"
+                .formatted(
+                    it.getValue().first(),
+                    it.getValue().last(),
+                    it.getKey(),
+                    skipped.size() > 1 ? " and in other partitions" : ""));
+  }
+
+  @Override
+  public @Nullable SkippedOffsets skipped(TopicPartition partition) {
+    return skipped.get(partition);
   }
 
   @Override
@@ -196,6 +223,8 @@ final class KafkaSource implements Source, PartitionReader.Owner {
               .formatted(partition, offset));
     }
     skip(
+        partition,
+        new SkippedOffsets(offset, first - 1),
         "Kafka has deleted offsets %d to %d of %s, which were not yet read"
             .formatted(offset, first - 1, partition));
     return first;
@@ -205,17 +234,20 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   public void afterTruncation(TopicPartition partition, long cutAt, long offset)
       throws IOException {
     skip(
+        partition,
+        new SkippedOffsets(cutAt, offset - 1),
         "Kafka has lost records that were read from %s, as after an unclean election. Those now at offsets %d to %d are others"
             .formatted(partition, cutAt, offset - 1));
   }
 
-  private void skip(String loss) throws IOException {
+  private void skip(TopicPartition partition, SkippedOffsets offsets, String loss) throws IOException {
     if (!skipsLosses) {
       throw new IOException(
           loss
               + ". To go on without them, upgrade the pipeline with auto.offset.reset=earliest in"
-              + " this input's URL");
+              + " this input's URL, and without start=group");
     }
+    skipped.merge(partition, offsets, SkippedOffsets::and);
     LOG.warn("{}. Going on without them", loss);
   }
 
@@ -223,6 +255,10 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   public Reader open(Partition named, Cursor from) throws IOException {
     TopicPartition partition = parse(named.name());
     Uuid id = checkSameTopic(partition, CursorNote.of(from).topicId());
+    SkippedOffsets earlier = SkippedOffsets.of(from);
+    if (earlier != null && skipsLosses) {
+      skipped.put(partition, earlier);
+    }
     long stop = bounded ? named.end() : Long.MAX_VALUE;
     var reader = new PartitionReader(this, fetcher.fetchBuffer, partition, id, from, stop);
     fetcher.add(reader);

@@ -54,6 +54,11 @@ final class PartitionReader implements Source.Reader {
       return false;
     }
 
+    /** What it has given up of a partition, which each cursor must then say. */
+    default @Nullable SkippedOffsets skipped(TopicPartition partition) {
+      return null;
+    }
+
     /** See {@link BrokerFetcher#poll}. */
     void poll(boolean wait, long now) throws IOException;
 
@@ -140,7 +145,8 @@ final class PartitionReader implements Source.Reader {
 
   @Override
   public Cursor cursor() {
-    return log.at(offset);
+    SkippedOffsets skipped = source.skipped(partition);
+    return skipped == null ? log.at(offset) : skipped.addTo(log.at(offset));
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Rule;
 import dev.reprise.effects.AnswerPending;
 import dev.reprise.effects.Redirected;
+import dev.reprise.effects.UserMetrics;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.InputUses;
@@ -115,6 +116,7 @@ public final class SourceTask implements Task {
     this.operator = plan.operator(start.operator());
     this.outbox = chain.outbox;
     this.decoder = decoder(source, dataflow, operator, start);
+    decoder.onSkippedTombstone(UserMetrics.counter("skipped-tombstones")::increment);
     this.explainsLines = start.follows(Rule.DECODING) && operator.encoding() == null;
     this.readsCsv = operator.encoding() instanceof Encoding.Csv;
     var eventTime = source.eventTime();

@@ -19,6 +19,7 @@ public final class RecordLines<T> implements LineReader<T> {
   private final Decoder<T> decoder;
   private final boolean takesIdFromHeader;
   private final MessageLines.Reader message = new MessageLines.Reader();
+  Runnable onSkippedTombstone = () -> {};
 
   public RecordLines(Decoder<T> decoder) {
     this.decoder = decoder;
@@ -97,6 +98,10 @@ public final class RecordLines<T> implements LineReader<T> {
     if (decoder instanceof MessageDecoder<?, T> whole) {
       return whole.decode(message.message(), value, isLine);
     }
-    return value == null ? null : isLine ? decoder.decodeLine(value) : decoder.decode(value);
+    if (value == null) {
+      onSkippedTombstone.run();
+      return null;
+    }
+    return isLine ? decoder.decodeLine(value) : decoder.decode(value);
   }
 }

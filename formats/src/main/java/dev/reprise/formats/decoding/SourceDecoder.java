@@ -79,6 +79,11 @@ public final class SourceDecoder<T> {
     return plain;
   }
 
+  /** Has an action follow each tombstone that the format passes over. */
+  public void onSkippedTombstone(Runnable action) {
+    any.onSkippedTombstone = action;
+  }
+
   /** See {@link Decoder#tookShortRow}. */
   public boolean tookShortRow() {
     return decoder.tookShortRow();

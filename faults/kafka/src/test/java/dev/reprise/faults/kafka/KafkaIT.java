@@ -515,6 +515,57 @@ class KafkaIT {
   }
 
   @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aResetForANewGroupExcusesNoLaterLoss() throws Exception {
+    String place = topicThatHasLostTwo("grouped");
+    var options = Map.of("start", "group", "group", "grouped", "auto.offset.reset", "earliest");
+    assertThatThrownBy(() -> new Tail(place, options, Cursor.START))
+        .hasMessageContainingAll("has deleted offsets 0 to 1", "without start=group");
+
+    var expired = Map.of(partition("grouped-in"), new OffsetAndMetadata(1));
+    rig.kafka.admin().alterConsumerGroupOffsets("grouped", expired).all().get();
+    try (var source = new KafkaConnector().source(rig.address("grouped-in", options, "in"))) {
+      assertThat(source.plan().getFirst().start().offset()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aLossThatWasSkippedIsNamedUntilTheOptionGoes() throws Exception {
+    String place = topicThatHasLostTwo("skipped");
+    var skipping = Map.of("auto.offset.reset", "earliest");
+    var first = new Tail(place, skipping, Cursor.START);
+    assertThat(first.offsets).containsExactly(2L);
+    assertThat(first.holdUp).get().asString().contains("0 to 1 of skipped-in-0");
+    assertThat(new Tail(place, skipping, first.end).holdUp).isEqualTo(first.holdUp);
+
+    var strict = new Tail(place, Map.of(), first.end);
+    assertThat(strict.holdUp).isEmpty();
+    assertThat(new Tail(place, skipping, strict.end).holdUp).isEmpty();
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void statusCountsTheTombstonesThatAFormatPassesOver() throws Exception {
+    rig.topics("deleted", 1);
+    for (String key : List.of("a", "b")) {
+      rig.producer.send(new ProducerRecord<>("deleted-in", key, null)).get();
+    }
+    rig.submit("deleted", "copy", "", "");
+    Rig.eventually(() ->
+        rig.cluster.cli().run("status", "deleted").out().matches("(?s).*skipped-tombstones\\W+2\\b.*"));
+    rig.client.cancel("deleted");
+  }
+
+  private static String topicThatHasLostTwo(String name) throws Exception {
+    rig.topics(name, 1);
+    rig.send(name, 0, 0, 3);
+    var lost = Map.of(partition(name + "-in"), RecordsToDelete.beforeOffset(2));
+    rig.kafka.admin().deleteRecords(lost).all().get();
+    return rig.broker.address() + "/" + name + "-in";
+  }
+
+  @Test
   @ResourceLock(UP)
   void aLogThatWasCutAndHasGrownPastTheCursorIsNotReadOn() throws Exception {
     String place = rig.broker.address() + "/regrown-in";

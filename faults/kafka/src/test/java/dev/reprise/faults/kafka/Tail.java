@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /** A topic's only partition, read from a cursor to its end with no pipeline. */
 final class Tail implements Source.Receiver {
   final List<Long> offsets = new ArrayList<>();
   final Source.Cursor end;
+  final Optional<String> holdUp;
 
   Tail(String place, Map<String, String> options, Source.Cursor from) throws IOException {
     try (Source source = new KafkaConnector().source(new Address(place, options, "test", "in"))) {
@@ -22,6 +24,7 @@ final class Tail implements Source.Receiver {
         LockSupport.parkNanos(1_000_000);
       }
       end = reader.cursor();
+      holdUp = source.holdUp();
     }
   }
 
