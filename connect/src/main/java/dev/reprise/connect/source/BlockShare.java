@@ -3,10 +3,13 @@ package dev.reprise.connect.source;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.SourceLines;
+import dev.reprise.formats.framing.BlockLines;
+import dev.reprise.formats.framing.Framing;
 import dev.reprise.store.Checked;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A block may have more records than a read may give. A cursor then stays at its start, and counts
@@ -25,75 +28,129 @@ final class BlockShare {
     }
   }
 
+  /** Lines of a block that was cut whole. */
+  private static final class Held implements BlockLines {
+    private final byte[] array;
+    private final SourceLines cursor;
+    private long left;
+
+    Held(byte[] array) {
+      this.array = array;
+      cursor = new SourceLines(Bytes.of(array));
+      left = new SourceLines(Bytes.of(array)).skip(Long.MAX_VALUE);
+    }
+
+    @Override
+    public long left() {
+      return left;
+    }
+
+    @Override
+    public int write(long limit, ByteWriter lines) {
+      int from = cursor.position();
+      int count = (int) cursor.skip(limit);
+      lines.write(array, from, cursor.position() - from);
+      left -= count;
+      return count;
+    }
+
+    @Override
+    public long heldBytes() {
+      return array.length;
+    }
+  }
+
   private static final int KEPT_BYTES = 32 << 20;
 
   /** By reader, with the one that has gone longest without a read first. */
-  private final LinkedHashMap<Object, Bytes> rests = new LinkedHashMap<>();
+  private final LinkedHashMap<Object, BlockLines> rests = new LinkedHashMap<>();
 
   private long keptBytes;
 
+  /** The block that was just cut, if it was too large to be written whole. */
+  private @Nullable BlockLines large;
+
+  /** As {@link Framing#cut}. {@link #keep} must follow, if the framing has blocks. */
+  int cut(Framing framing, Bytes bytes, long offset, boolean last, int limit, ByteWriter lines)
+      throws IOException {
+    large = null;
+    return framing.cut(bytes, offset, last, limit, lines, block -> large = block);
+  }
+
   /**
-   * Writes the reader's next {@code limit} lines, if it has kept more than those. A block's last
-   * lines are cut from the file again, which moves its reader on.
+   * Writes up to {@code limit} of the reader's next lines, if it has kept more than one. A block's
+   * last lines are cut from the file again, which moves its reader on.
    *
    * @return what is then taken, or 0 if it wrote nothing
    */
-  long next(Object reader, ByteWriter lines, long taken, int limit) {
-    Bytes rest = rests.remove(reader);
+  long next(Object reader, ByteWriter lines, long taken, int limit) throws IOException {
+    BlockLines rest = rests.remove(reader);
     if (rest == null) {
       return 0;
     }
-    keptBytes -= rest.array().length;
-    var cursor = new SourceLines(rest);
-    if (cursor.skip(limit) < limit || cursor.position() == rest.to()) {
+    keptBytes -= rest.heldBytes();
+    if (rest.left() <= (rest instanceof Held ? limit : 1)) {
+      rest.close();
       return 0;
     }
-    lines.clear();
-    lines.write(rest.array(), rest.from(), cursor.position() - rest.from());
-    remember(reader, new Bytes(rest.array(), cursor.position(), rest.to()));
-    return plus(taken, limit, lines.array(), lines.size());
+    long more = write(rest, Math.min(limit, rest.left() - 1), lines, taken);
+    remember(reader, rest);
+    return more;
   }
 
-  private static long plus(long taken, long count, byte[] lines, int length) {
-    int crc = Checked.concatenate((int) taken, Checked.crc32c(lines, 0, length), length);
-    return (countOf(taken) + count) << Integer.SIZE | Integer.toUnsignedLong(crc);
+  /** Puts a block's next lines in the place of {@code lines}, and returns what is then taken. */
+  private static long write(BlockLines block, long limit, ByteWriter lines, long taken)
+      throws IOException {
+    lines.clear();
+    long count = countOf(taken) + block.write(limit, lines);
+    int length = lines.size();
+    int crc = Checked.concatenate((int) taken, Checked.crc32c(lines.array(), 0, length), length);
+    return count << Integer.SIZE | Integer.toUnsignedLong(crc);
+  }
+
+  private static boolean hasAtMost(int limit, ByteWriter lines) {
+    return limit >= lines.size() || new SourceLines(Bytes.of(lines)).skip(limit + 1L) <= limit;
   }
 
   private static long countOf(long taken) {
     return taken >>> Integer.SIZE;
   }
 
-  private void remember(Object reader, Bytes rest) {
-    keptBytes += rest.array().length;
+  private void remember(Object reader, BlockLines rest) throws IOException {
+    keptBytes += rest.heldBytes();
     while (keptBytes > KEPT_BYTES && !rests.isEmpty()) {
-      keptBytes -= rests.pollFirstEntry().getValue().array().length;
+      try (BlockLines oldest = rests.pollFirstEntry().getValue()) {
+        keptBytes -= oldest.heldBytes();
+      }
     }
     rests.put(reader, rest);
   }
 
   /**
-   * Leaves only the next {@code limit} of a block's lines.
+   * Leaves at most the next {@code limit} lines of the block that was just cut.
    *
    * @return what is then taken, or 0 if all of them are
    */
-  long keep(Object reader, ByteWriter lines, long taken, int limit) throws Edited {
-    if (taken == 0 && limit >= lines.size()) {
+  long keep(Object reader, ByteWriter lines, long taken, int limit) throws IOException {
+    if (large == null && taken == 0 && hasAtMost(limit, lines)) {
       return 0;
     }
-    var cursor = new SourceLines(Bytes.of(lines));
-    long skipped = cursor.skip(countOf(taken));
-    int from = cursor.position();
-    if (plus(0, skipped, lines.array(), from) != taken) {
+    BlockLines block = large != null ? large : new Held(lines.toArray());
+    large = null;
+    long skipped = 0;
+    while (countOf(skipped) < countOf(taken) && block.left() > 0) {
+      skipped = write(block, countOf(taken) - countOf(skipped), lines, skipped);
+    }
+    if (skipped != taken) {
+      block.close();
       throw new Edited();
     }
-    long given = cursor.skip(limit);
-    boolean more = cursor.position() < lines.size();
-    if (more) {
-      remember(
-          reader, Bytes.of(Arrays.copyOfRange(lines.array(), cursor.position(), lines.size())));
+    long more = write(block, limit, lines, taken);
+    if (block.left() == 0) {
+      block.close();
+      return 0;
     }
-    System.arraycopy(lines.array(), from, lines.array(), 0, cursor.position() - from);
-    lines.size(cursor.position() - from);
-    return more ? plus(taken, given, lines.array(), lines.size()) : 0;
+    remember(reader, block);
+    return more;
   }
 }

@@ -200,7 +200,7 @@ final class CompressedFileReader implements Source.Reader {
       taken = kept;
     } else {
       lines.clear();
-      used = records.cut(waiting(), offset, last, limit, lines);
+      used = source.blocks.cut(records, waiting(), offset, last, limit, lines);
       if (used == 0) {
         return 0;
       }

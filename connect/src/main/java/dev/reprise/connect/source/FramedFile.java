@@ -29,14 +29,14 @@ final class FramedFile {
     this.lines = lines;
   }
 
-  /** As {@link Framing#cut}, in a file that ends at {@code length} if that is known. */
-  int cut(Bytes bytes, long offset, long length, int limit) throws IOException {
+  /** As {@link BlockShare#cut}, in a file that ends at {@code length} if that is known. */
+  int cut(BlockShare share, Bytes bytes, long offset, long length, int limit) throws IOException {
     lines.clear();
     if (bytes.length() == 0 || !readHeader(length)) {
       return 0;
     }
     try {
-      return framing.cut(bytes, offset, offset + bytes.length() == length, limit, lines);
+      return share.cut(framing, bytes, offset, offset + bytes.length() == length, limit, lines);
     } catch (IOException e) {
       throw new IOException(name + ": " + e.getMessage(), e);
     }
@@ -57,7 +57,7 @@ final class FramedFile {
   }
 
   /** As {@link BlockShare#keep}, of what was last cut. */
-  long keep(BlockShare share, long taken, int limit) throws BlockShare.Edited {
+  long keep(BlockShare share, long taken, int limit) throws IOException {
     return framing.hasBlocks() ? share.keep(this, lines, taken, limit) : 0;
   }
 

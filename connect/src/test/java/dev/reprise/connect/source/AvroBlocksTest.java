@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.SourceLines;
+import dev.reprise.formats.decoding.UnreadableLine;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,8 +28,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
 import java.util.zip.GZIPOutputStream;
 import org.apache.avro.Schema;
+import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.junit.jupiter.api.Test;
@@ -123,9 +128,90 @@ class AvroBlocksTest {
     assertThat(reads).hasValueLessThan(ALL.size() / 3);
   }
 
+  /** A small block comes before and after the large one. Every ninth read is a new attempt's. */
+  @ParameterizedTest
+  @CsvSource({
+    "null, a.avro, 2147483647",
+    "deflate, a.avro, 2147483647",
+    "deflate, a.avro.gz, 1000",
+    "snappy, a.avro, 3",
+    "zstandard, a.avro, 1000",
+    "bzip2, a.avro, 1000",
+    "xz, a.avro, 1000"
+  })
+  void aLargeBlockIsGivenInParts(String codec, String name, int limit) throws IOException {
+    Schema text = Schema.create(Schema.Type.STRING);
+    String padding = "x".repeat(100_000);
+    OutputStream file = Files.newOutputStream(in.resolve(name));
+    try (var blocks = new DataFileWriter<String>(new GenericDatumWriter<>(text))) {
+      blocks.setCodec(CodecFactory.fromString(codec)).setSyncInterval(1 << 24);
+      blocks.create(text, name.endsWith(".gz") ? new GZIPOutputStream(file) : file);
+      for (long n : ALL) {
+        blocks.append(padding + n);
+        if (n == 0 || n == 88) {
+          blocks.sync();
+        }
+      }
+    }
+    List<Long> read = new ArrayList<>();
+    Source.Cursor at = Source.Cursor.START;
+    for (Source.Status status = null; status != Source.Status.ENDED; ) {
+      try (var source =
+          new Connectors("p", Connectors.class.getClassLoader())
+              .source("in", in.toString(), new Encoding.Avro(text.toString(), null))) {
+        Source.Reader reader = source.open(source.plan().getFirst(), at);
+        for (int reads = 0; reads < 9 && status != Source.Status.ENDED; reads++) {
+          var chunk = new Chunk();
+          status = reader.read(limit, chunk);
+          assertThat(chunk.lines().length()).isLessThan(1 << 20);
+          for (Bytes line : SourceLines.split(chunk.lines())) {
+            byte[] value = valueOf(line).toArray();
+            int digits = 3 + padding.length();
+            read.add(Long.valueOf(new String(value, digits, value.length - digits, US_ASCII)));
+          }
+        }
+        at = reader.cursor();
+      }
+    }
+    assertThat(read).isEqualTo(ALL);
+  }
+
+  @Test
+  void anXzDictionaryBeyondTheHighestLevelMakesABadRecord() throws IOException {
+    var file = new ByteArrayOutputStream();
+    int block;
+    try (var blocks = new DataFileWriter<Long>(new GenericDatumWriter<>(LONG))) {
+      block = (int) blocks.setCodec(CodecFactory.xzCodec(0)).create(LONG, file).sync();
+      blocks.append(1L);
+    }
+    // The block's count and length take a byte each, and the header of xz's stream takes 12.
+    var header = ByteBuffer.wrap(file.toByteArray()).order(ByteOrder.LITTLE_ENDIAN);
+    int at = block + 2 + 12;
+    header.put(at + 4, (byte) 29); // 96 MiB
+    var crc = new CRC32();
+    crc.update(header.array(), at, 8);
+    Files.write(in.resolve("a.avro"), header.putInt(at + 8, (int) crc.getValue()).array());
+
+    try (var source =
+        new Connectors("p", Connectors.class.getClassLoader()).source("in", in.toString(), AVRO)) {
+      var chunk = new Chunk();
+      Source.Reader reader = source.open(source.plan().getFirst(), Source.Cursor.START);
+      while (chunk.lines().length() == 0) {
+        chunk = new Chunk();
+        reader.read(Integer.MAX_VALUE, chunk);
+      }
+      var line = new ByteReader(chunk.lines().toArray());
+      assertThat(UnreadableLine.enter(line)).isTrue();
+      assertThat(UnreadableLine.problem(line)).hasMessageContaining("memory");
+    }
+  }
+
+  private static Bytes valueOf(Bytes line) {
+    return new MessageLines.Reader().read(new ByteReader(line.toArray())).value();
+  }
+
   private static long number(Bytes line) {
-    Bytes value = new MessageLines.Reader().read(new ByteReader(line.toArray())).value();
-    return new ByteReader(value.toArray()).readZigzag();
+    return new ByteReader(valueOf(line).toArray()).readZigzag();
   }
 
   @ParameterizedTest

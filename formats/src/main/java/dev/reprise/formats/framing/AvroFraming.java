@@ -1,6 +1,8 @@
 package dev.reprise.formats.framing;
 
+import static org.apache.avro.file.DataFileConstants.CODEC;
 import static org.apache.avro.file.DataFileConstants.MAGIC;
+import static org.apache.avro.file.DataFileConstants.NULL_CODEC;
 import static org.apache.avro.file.DataFileConstants.SYNC_SIZE;
 
 import dev.reprise.data.bytes.ByteReader;
@@ -18,6 +20,8 @@ import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
@@ -31,6 +35,9 @@ final class AvroFraming implements Framing {
   private static final Schema METADATA = Schema.createMap(Schema.create(Schema.Type.BYTES));
   private static final int ENOUGH_BYTES = 512 << 10;
 
+  /** A block with more bytes of lines is given in parts. */
+  private static final int WHOLE_BYTES = 4 << 20;
+
   /** Ends with the marker. */
   private byte[] header = {};
 
@@ -38,6 +45,7 @@ final class AvroFraming implements Framing {
   private @Nullable Schema schema;
 
   private byte[] context = {};
+  private String codec = "";
 
   @Override
   public boolean readHeader(Bytes start, boolean last) {
@@ -51,18 +59,15 @@ final class AvroFraming implements Framing {
     } catch (Malformed e) {
       return last;
     }
-    try (DataFileStream<?> file = open(InputStream.nullInputStream())) {
+    try (var file =
+        new DataFileStream<>(new ByteArrayInputStream(header), new GenericDatumReader<>())) {
+      codec = Objects.requireNonNullElse(file.getMetaString(CODEC), NULL_CODEC);
       schema = AvroSkip.checked(file.getSchema());
       context = schema.toString().getBytes(StandardCharsets.UTF_8);
     } catch (IOException | RuntimeException | StackOverflowError e) {
       schema = null;
     }
     return true;
-  }
-
-  private DataFileStream<?> open(InputStream blocks) throws IOException {
-    var whole = new SequenceInputStream(new ByteArrayInputStream(header), blocks);
-    return new DataFileStream<>(whole, new GenericDatumReader<>());
   }
 
   @Override
@@ -82,6 +87,17 @@ final class AvroFraming implements Framing {
 
   @Override
   public int cut(Bytes bytes, long offset, boolean last, int limit, ByteWriter lines) {
+    return cut(bytes, offset, last, limit, lines, null);
+  }
+
+  @Override
+  public int cut(
+      Bytes bytes,
+      long offset,
+      boolean last,
+      int limit,
+      ByteWriter lines,
+      @Nullable Consumer<BlockLines> large) {
     if (schema == null) {
       UnreadableLine.write(
           "the file is not an Avro container, with a valid schema and a codec of null, deflate,"
@@ -101,7 +117,22 @@ final class AvroFraming implements Framing {
       }
       end = firstOf(new Bytes(bytes.array(), from, end));
       long blockOffset = offset + from - bytes.from();
-      writeBlock(schema, new Bytes(bytes.array(), from, end), blockOffset, lines);
+      var block = new Bytes(bytes.array(), from, end);
+      int before = lines.size();
+      try {
+        if (!writeRecords(schema, block, large == null ? Integer.MAX_VALUE : WHOLE_BYTES, lines)) {
+          lines.size(before);
+          if (from == bytes.from()) { // A cursor counts records only from its own block's start.
+            Objects.requireNonNull(large).accept(open(schema, block));
+            from = end;
+          }
+          break;
+        }
+      } catch (IOException | RuntimeException e) {
+        lines.size(before);
+        String problem = "the block at byte " + blockOffset + " is damaged: " + e.getMessage();
+        UnreadableLine.write(problem, block, lines);
+      }
       from = end;
     } while (limit == Integer.MAX_VALUE && lines.size() < ENOUGH_BYTES);
     if (from == bytes.from() && last) {
@@ -146,17 +177,6 @@ final class AvroFraming implements Framing {
     return first;
   }
 
-  private void writeBlock(Schema type, Bytes block, long offset, ByteWriter lines) {
-    int before = lines.size();
-    try {
-      writeRecords(type, block, lines);
-    } catch (IOException | RuntimeException e) {
-      lines.size(before);
-      String problem = "the block at byte " + offset + " is damaged: " + e.getMessage();
-      UnreadableLine.write(problem, block, lines);
-    }
-  }
-
   private int afterMarker(Bytes bytes) {
     byte[] array = bytes.array();
     int marker = header.length - SYNC_SIZE;
@@ -170,31 +190,31 @@ final class AvroFraming implements Framing {
     return -1;
   }
 
-  private void writeRecords(Schema type, Bytes block, ByteWriter lines) throws IOException {
-    // The library takes a block that is cut short, or has a count of 0, for the end of the file.
+  /** Checks all of a block, and returns whether it has written all its lines. */
+  private boolean writeRecords(Schema type, Bytes block, int mostBytes, ByteWriter lines)
+      throws IOException {
+    try (AvroBlock records = open(type, block)) {
+      for (int from = lines.size(); records.left() > 0 && lines.size() - from < mostBytes; ) {
+        var _ = records.write(Long.MAX_VALUE, lines);
+      }
+      boolean whole = records.left() == 0;
+      records.checkRest();
+      return whole;
+    }
+  }
+
+  private AvroBlock open(Schema type, Bytes block) throws IOException {
     var in = new ByteReader().reset(block.array(), block.from(), block.to());
     long count = in.readZigzag();
-    var counted = new ByteWriter(block.length() + 16);
-    counted.writeZigzag(1);
-    counted.write(in.array(), in.position(), in.remaining());
     if (count < 0 || in.readZigzag() != in.remaining() - SYNC_SIZE) {
       throw new Malformed("it does not have the length that it states");
     }
-    try (var file = open(new ByteArrayInputStream(counted.array(), 0, counted.size()))) {
-      ByteBuffer data = file.nextBlock();
-      int from = data.arrayOffset() + data.position();
-      in.reset(data.array(), from, from + data.remaining());
+    int end = block.to() - SYNC_SIZE;
+    if (!Arrays.equals(
+        block.array(), end, block.to(), header, header.length - SYNC_SIZE, header.length)) {
+      throw new Malformed("it does not end with the file's marker");
     }
-    if (count > in.remaining()) {
-      throw new Malformed("it has fewer records than it states");
-    }
-    for (long i = 0; i < count; i++) {
-      int start = in.position();
-      AvroSkip.skip(type, in, 0);
-      MessageLines.writeValue(in.array(), start, in.position(), lines);
-    }
-    if (in.remaining() > 0) {
-      throw new Malformed("it has more records than it states");
-    }
+    byte[] packed = Arrays.copyOfRange(block.array(), in.position(), end);
+    return new AvroBlock(type, codec, count, packed);
   }
 }

@@ -4,6 +4,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /** Cuts one file that is not JSON Lines into records, and writes each as a line for a source. */
 public interface Framing {
@@ -44,6 +45,16 @@ public interface Framing {
    * @return the bytes used, or 0 if they hold no whole record
    */
   int cut(Bytes bytes, long offset, boolean last, int limit, ByteWriter lines) throws IOException;
+
+  /**
+   * As {@link #cut}, but it writes nothing of a block that is too large to hold as lines. It gives
+   * that to {@code large} instead, and uses no bytes beyond it.
+   */
+  default int cut(
+      Bytes bytes, long offset, boolean last, int limit, ByteWriter lines, Consumer<BlockLines> large)
+      throws IOException {
+    return cut(bytes, offset, last, limit, lines);
+  }
 
   /** Whether it depends on the lines around an excerpt if its own are records. */
   default boolean needsNeighbours(Bytes excerpt, long firstLine) {
