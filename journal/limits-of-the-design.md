@@ -87,6 +87,8 @@ Amazon's S3 was not tried. The guarantees assume that nothing deletes a recent u
 
 ## A record that is too large for its topic
 
+Release 0.8.0 [checks records before the commit](bugs/record-too-large-for-its-topic-blocks-the-output.md). What follows is the argument as it stood for 0.7.0.
+
 The same model checked this. **It is a limit, and breaks no promise,** but the reason that was given covers only a record that has committed.
 
 Such a record can't be dropped or passed by those behind it, since the topic is promised each record once. Kafka refuses it, and consumers would not understand it in pieces. Only waiting is left.

@@ -1,13 +1,17 @@
-# A record that is too large for its topic blocks the output
-
-**Open,** with [a case](../../faults/known/admitted/record-too-large-for-its-topic-blocks-the-output.sh).
+# A record that was too large for its topic blocked the output
 
 **Found by** the independent check in `admitted/`, a model.
 
-**How it shows.** The record commits, and nothing behind it is published until the limit is raised or the output is redirected.
+**How it showed.** The record committed, and nothing behind it was published until the limit was raised or the output was redirected. No change of code could help.
 
-**Cause.** A sink can give limits only for columns.
+**Cause.** A sink could give limits only for columns.
 
-**What was tried, and undone.** Commit ac26bf2f had Kafka's sink give a limit for the whole message, which tasks applied before the commit. The case then passed, but only without compression, since a broker measures the compressed batch.
-The limit was stored in the plan, so that replays would agree. Raising `max.message.bytes`, which is what the manual advises, therefore no longer helped without an `upgrade`. Two scripts of earlier bugs showed that.
-Such a record also stopped every output of its pipeline, and one within about 150 bytes of the limit failed though it would have fitted. That was worse than the bug, which loses nothing.
+**Fix.** Kafka's sink gives a limit for the whole message, which tasks apply before the commit, from level 8 on. The record fails as a crash does, so new code can mend it. A message that is too large as it stands is compressed as its output would, and measured again. At-least-once outputs get no limit, since the broker refuses their records before the commit.
+
+**What failed on the way.** Commit ac26bf2f did this without compression, and was undone for the costs below. This round's plan accepts them.
+
+**Test.** `OneTopicIT.aMessageThatIsTooLargeFailsBeforeItsEpochCommits`, and the two of `LimitCheckTest` that begin with `aMessageIsMeasured`.
+
+**Cost.** The limit is in the plan, so that replays agree, and a raised one needs an `upgrade`. The failure stops every output of its pipeline. A record within 256 bytes of the limit fails though it might fit. A line over a 16th of the limit is encoded twice.
+
+**What no check can do.** The limit can be lowered after the commit, and the output then waits as before. Snappy stands in for LZ4, so with that a record near the limit may be judged either way.

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,20 @@ public final class OutgoingValues {
   /** Returns what finishes messages for {@code receiver}, once any registry has their schema. */
   public static Sink.Receiver before(Sink.Receiver receiver, @Nullable Encoding encoding)
       throws IOException {
+    return before(receiver, encoding, it -> IDS.of(it, System.nanoTime()));
+  }
+
+  /** The same for one that only measures messages. It asks no registry. */
+  public static UnaryOperator<Sink.Receiver> unregistered(@Nullable Encoding encoding) {
+    return receiver -> before(receiver, encoding, _ -> 0);
+  }
+
+  private interface SchemaIds<E extends Exception> {
+    int of(Encoding.Registered encoding) throws E;
+  }
+
+  private static <E extends Exception> Sink.Receiver before(
+      Sink.Receiver receiver, @Nullable Encoding encoding, SchemaIds<E> ids) throws E {
     return switch (encoding) {
       case Encoding.Avro avro ->
           finishing(avro.schema(), new byte[0], writer(avro.schema(), avro.published()), receiver);
@@ -44,13 +59,14 @@ public final class OutgoingValues {
                 ? (in, out, _) -> out.write((byte[]) Scalars.read(Kind.BYTES, in))
                 : writer(avro.schema(), avro.published());
         Encoding.Registered key = avro.key();
-        Sink.Receiver next = key == null ? receiver : framingKeys(prefix(key).toArray(), receiver);
-        yield finishing(avro.schema(), prefix(avro).toArray(), writer, next);
+        Sink.Receiver next =
+            key == null ? receiver : framingKeys(prefix(key, ids).toArray(), receiver);
+        yield finishing(avro.schema(), prefix(avro, ids).toArray(), writer, next);
       }
       case Encoding.Protobuf protobuf ->
           finishing(protobuf.schema(), new byte[0], new ProtobufWriter(protobuf), receiver);
       case Encoding.RegistryProtobuf it -> {
-        ByteWriter prefix = prefix(it);
+        ByteWriter prefix = prefix(it, ids);
         List<Integer> indexes = it.indexes().equals(List.of(0)) ? List.of() : it.indexes();
         prefix.writeZigzag(indexes.size());
         indexes.forEach(prefix::writeZigzag);
@@ -84,9 +100,9 @@ public final class OutgoingValues {
     };
   }
 
-  private static ByteWriter prefix(Encoding.Registered encoding) throws IOException {
+  private static <E extends Exception> ByteWriter prefix(Encoding.Registered encoding, SchemaIds<E> ids) throws E {
     var prefix = new ByteWriter();
-    prefix.write(SchemaId.prefix(IDS.of(encoding, System.nanoTime())));
+    prefix.write(SchemaId.prefix(ids.of(encoding)));
     return prefix;
   }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.ReadableSink;
 import dev.reprise.api.connect.RowSchema;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /** One topic. Each share of an epoch goes through the {@link Lane} of its number. */
@@ -55,6 +57,9 @@ final class KafkaSink implements ParallelSink, ReadableSink {
 
   /** The producer's whole buffer. Left alone, it refuses 1 MiB whatever the topic takes. */
   private static final int MAX_REQUEST_BYTES = 32 << 20;
+
+  /** Room for the headers of a batch and of its one record, and for that record's id. */
+  private static final int FRAMING_BYTES = 256;
 
   private final Settings settings;
   private final String name;
@@ -84,6 +89,17 @@ final class KafkaSink implements ParallelSink, ReadableSink {
   @Override
   public void check() throws IOException {
     topics.await(topics.partitions());
+  }
+
+  @Override
+  public List<ColumnLimit> limits(@Nullable RowSchema schema) throws IOException {
+    return mostBytes().stream()
+        .map(it ->
+            ColumnLimit.messageBytes(
+                it - FRAMING_BYTES,
+                options.compression().type().name,
+                "its topic's max.message.bytes of " + it))
+        .toList();
   }
 
   private Optional<Long> mostBytes() throws IOException {

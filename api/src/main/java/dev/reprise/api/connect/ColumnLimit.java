@@ -35,7 +35,23 @@ public record ColumnLimit(
     FOLDER_NAME,
 
     /** A string has no half of a surrogate pair. It holds from feature level 6 on. */
-    UTF_8
+    UTF_8,
+
+    /**
+     * The bytes of a whole message as it is published, with 10 more for each header, are within the
+     * bounds, if need be once they are compressed. Its path names Kafka's kind of compression. It holds from feature level 8 on.
+     */
+    MESSAGE_BYTES
+  }
+
+  /** {@code setting} tells the user where the limit comes from. */
+  public static ColumnLimit messageBytes(long most, String compression, String setting) {
+    return new ColumnLimit(
+        List.of(compression),
+        Measure.MESSAGE_BYTES,
+        BigDecimal.ONE.negate(),
+        BigDecimal.valueOf(most + 1),
+        setting);
   }
 
   public static ColumnLimit notNull(List<String> path) {

@@ -208,7 +208,7 @@ final class Endpoints {
           return new EndpointSurvey.Answer(
               List.of(), null, null, null, answer(survey.repair(), sink, survey.rows()));
         }
-        String limits = ConnectorSink.check(sink, survey.rows(), survey.level());
+        String limits = ConnectorSink.check(sink, survey.url(), survey.rows(), survey.level());
         if (OutputUrl.parse(survey.url()).atOnce()) {
           sink.writer();
         }

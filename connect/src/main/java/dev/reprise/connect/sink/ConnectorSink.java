@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.BatchSink;
+import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.PreparingSink;
 import dev.reprise.api.connect.ReadableSink;
@@ -92,11 +93,15 @@ public final class ConnectorSink implements PartSink {
   }
 
   /** Has a sink refuse an output that it could not publish, and returns its limits for the plan. */
-  public static @Nullable String check(Sink sink, @Nullable OutputRows rows, int level)
+  public static @Nullable String check(Sink sink, String url, @Nullable OutputRows rows, int level)
       throws IOException {
     RowSchema schema = StagedRows.schemaOf(rows);
     sink.check(schema);
-    String all = LimitCheck.toStore(sink.limits(schema));
+    List<ColumnLimit> limits = new ArrayList<>(sink.limits(schema));
+    if (OutputUrl.parse(url).atOnce()) { // The place itself refuses these before the commit.
+      limits.removeIf(it -> it.measure() == ColumnLimit.Measure.MESSAGE_BYTES);
+    }
+    String all = LimitCheck.toStore(limits);
     return all == null ? null : LimitCheck.atLevel(all, level);
   }
 

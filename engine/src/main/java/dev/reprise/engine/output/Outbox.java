@@ -244,7 +244,7 @@ public final class Outbox {
     for (int route = 0; route < routes.size(); route++) {
       Plan.Port port = ports.get(routes.get(route).port());
       String stored = port.sink() ? plan.limitsOf(port.target()) : null;
-      limits[route] = stored == null ? null : new LimitCheck(port.target(), port.rows(), stored);
+      limits[route] = stored == null ? null : new LimitCheck(port, stored);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
+import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -14,7 +15,10 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Rule;
+import dev.reprise.formats.OutgoingValues;
 import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.OutputRows;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -24,6 +28,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +57,7 @@ public final class LimitCheck {
   private final String output;
   private final List<ColumnLimit> limits;
   private final @Nullable Rows rows;
+  private final @Nullable MessageSizeCheck size;
 
   /** What is limited if the records are not rows. */
   private final List<Header> headers;
@@ -60,16 +66,36 @@ public final class LimitCheck {
   private final ByteReader in = new ByteReader();
 
   /** {@code stored} came from {@link #toStore}. */
-  public LimitCheck(String output, @Nullable OutputRows itsRows, String stored) {
+  public LimitCheck(Plan.Port port, String stored) {
+    this(port.target(), port.rows(), OutgoingValues.unregistered(port.encoding()), stored);
+  }
+
+  /**
+   * {@code stored} came from {@link #toStore}. {@code finisher} turns staged messages into
+   * published ones.
+   */
+  public LimitCheck(
+      String output,
+      @Nullable OutputRows itsRows,
+      UnaryOperator<Sink.Receiver> finisher,
+      String stored) {
     this.output = output;
+    List<ColumnLimit> all;
     try {
-      limits = List.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class));
+      all = List.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class));
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "the limits of the output '" + output + "' are damaged", e);
     }
+    size =
+        all.stream()
+            .filter(LimitCheck::isOfSize)
+            .findFirst()
+            .map(it -> new MessageSizeCheck(output, finisher, it))
+            .orElse(null);
+    limits = all.stream().filter(it -> !isOfSize(it)).toList();
     headers = limits.stream().map(Header::of).toList();
-    if (itsRows == null) {
+    if (itsRows == null || limits.isEmpty()) {
       rows = null;
       return;
     }
@@ -80,6 +106,10 @@ public final class LimitCheck {
     rows = new Rows(staged, LimitScreen.of(schema.columns(), limits), LimitScreen.of(key, limits));
   }
 
+  private static boolean isOfSize(ColumnLimit limit) {
+    return limit.measure() == ColumnLimit.Measure.MESSAGE_BYTES;
+  }
+
   /** A sink's limits as a plan keeps them, which is null if there are none. */
   public static @Nullable String toStore(List<ColumnLimit> limits) {
     return limits.isEmpty() ? null : new String(Json.bytes(limits), UTF_8);
@@ -87,14 +117,21 @@ public final class LimitCheck {
 
   /** Throws {@link IllegalArgumentException} unless the last of the lines, at that place, fits. */
   public void check(ByteWriter lines, int start) {
+    boolean small = size == null || size.surelyFits(lines.size() - start);
+    if (small && limits.isEmpty()) {
+      return;
+    }
     line.read(in.reset(lines.array(), start, lines.size()));
-    if (!(rows == null ? hasShortHeaders() : rows.surelyFit(line))) {
+    if (!small || !(rows == null ? hasShortHeaders() : rows.surelyFit(line))) {
       check(line.message());
     }
   }
 
   /** The same for a message that this code may not have written. */
   public void check(Message message) {
+    if (size != null) {
+      size.check(message);
+    }
     if (rows != null) {
       checkRow(rows.staged.schema(), rows.staged.read("", message));
       return;
@@ -154,7 +191,11 @@ public final class LimitCheck {
     return toStore(
         Stream.of(Json.parse(stored.getBytes(UTF_8), ColumnLimit[].class))
             .filter(it ->
-                it.measure() != ColumnLimit.Measure.UTF_8 || Rule.WHOLE_CHARACTERS.isIn(level))
+                switch (it.measure()) {
+                  case UTF_8 -> Rule.WHOLE_CHARACTERS.isIn(level);
+                  case MESSAGE_BYTES -> Gate.MESSAGE_SIZES.isOpenAt(level);
+                  default -> true;
+                })
             .toList());
   }
 
@@ -169,6 +210,7 @@ public final class LimitCheck {
   private static boolean fits(ColumnLimit limit, @Nullable Object value) {
     return switch (limit.measure()) {
       case NOT_NULL -> value != null;
+      case MESSAGE_BYTES -> true;
       case UTF_8 ->
           !(value instanceof String text) || text.codePoints().noneMatch(Utf8::isSurrogate);
       case FOLDER_NAME -> PartitionPath.canName(limit.path().getFirst(), value);

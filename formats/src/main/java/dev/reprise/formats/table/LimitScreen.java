@@ -107,6 +107,7 @@ interface LimitScreen {
       case SECONDS -> time(year(limit.above()) + 2, year(limit.below()) - 2);
       case CHARACTERS -> text(limit.above().signum() < 0 ? limit.below().longValue() - 1 : -1);
       case UTF_8 -> text(Long.MAX_VALUE);
+      case MESSAGE_BYTES -> throw new IllegalArgumentException("a message's size is no column's");
       case FOLDER_NAME -> {
         int most = PartitionPath.bytesThatFit(limit.path().getFirst());
         LimitScreen text = text(most);

@@ -9,9 +9,15 @@ import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Formats;
+import dev.reprise.formats.OutgoingValues;
+import java.io.IOException;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.reprise.api.Message;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +52,8 @@ class LimitCheckTest {
     var lines = new ByteWriter();
     lines.writeByte('\n');
     Formats.writer(format, type).write(record, lines);
-    var check = new LimitCheck("out", Formats.rows(format, type), LimitCheck.toStore(limits));
+    var check =
+        new LimitCheck("out", Formats.rows(format, type), it -> it, LimitCheck.toStore(limits));
     return catchThrowable(() -> check.check(lines, 1));
   }
 
@@ -68,6 +75,43 @@ class LimitCheckTest {
       }
     }
     assertThat(refused).isBetween(200, 800);
+  }
+
+  @Test
+  void aMessageIsMeasuredAsItIsPublished() throws IOException {
+    record Readings(List<Double> growing, List<Boolean> shrinking) {}
+    String stored = LimitCheck.toStore(List.of(ColumnLimit.messageBytes(700, "none", "its topic")));
+    var check =
+        new LimitCheck(
+            "out",
+            null,
+            OutgoingValues.unregistered(Formats.describe(Format.avro(), Readings.class, "out")),
+            stored);
+    var writer = Formats.writer(Format.avro(), Readings.class);
+    var lines = new ByteWriter();
+
+    writer.write(new Readings(List.of(), Collections.nCopies(600, true)), lines);
+    assertThat(lines.size()).isGreaterThan(700);
+    check.check(lines, 0);
+
+    lines.clear();
+    writer.write(new Readings(Collections.nCopies(100, 0.0), List.of()), lines);
+    assertThat(lines.size()).isLessThan(700);
+    assertThat(catchThrowable(() -> check.check(lines, 0))).hasMessageContaining("of 804 bytes");
+    assertThat(LimitCheck.atLevel(stored, 7)).as("for nodes of release 0.7.0").isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd", "snappy", "lz4"})
+  void aMessageIsMeasuredAfterItsCompression(String compression) {
+    var limit = ColumnLimit.messageBytes(1000, compression, "its topic");
+    var check = new LimitCheck("out", null, it -> it, LimitCheck.toStore(List.of(limit)));
+    var value = new byte[5000];
+    check.check(Message.of(value));
+
+    new Random(1).nextBytes(value);
+    assertThat(catchThrowable(() -> check.check(Message.of(value))))
+        .hasMessageContaining("can't hold a message");
   }
 
   private static boolean keyFits(Order order) {

@@ -27,6 +27,8 @@ public enum Gate {
   TENANCIES(6),
   /** {@link Deliveries} remembers the places that an output has left. */
   PLACES_LEFT(6),
+  /** A plan may limit the size of an output's messages. */
+  MESSAGE_SIZES(8),
 
   /** A task can move at a barrier, without a restart. */
   MOVES(7),

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -77,11 +78,7 @@ class OneTopicIT {
   void epochsThatWereRedirectedKeepTheirPrefixThroughAPlainUpgrade() throws Exception {
     copyOneRecord("waiting");
     String out = "out=" + rig.broker.url("waiting-out");
-    var topic = new ConfigResource(ConfigResource.Type.TOPIC, "waiting-out");
-    var tiny =
-        new AlterConfigOp(new ConfigEntry("max.message.bytes", "100"), AlterConfigOp.OpType.SET);
-    rig.kafka.admin().incrementalAlterConfigs(Map.of(topic, List.of(tiny))).all().get();
-    rig.kafka.awaitMetadata();
+    limitMessages("waiting-out", 100);
     rig.send("waiting", 0, 1, 2);
     rig.awaitProblem("waiting", "can't publish");
     rig.cluster
@@ -89,6 +86,38 @@ class OneTopicIT {
         .run("upgrade", "waiting", "--out", out + "?prefix=reprise", "--redirect", "out");
     assertThatThrownBy(() -> run("upgrade", "waiting", "--out", out + "?prefix=other"))
         .hasMessageContaining("under another prefix");
+  }
+
+  @Test
+  void aMessageThatIsTooLargeFailsBeforeItsEpochCommits() throws Exception {
+    rig.topics("large", 1);
+    limitMessages("large-out", 1000);
+    sendWithKeyOf(300);
+    rig.submit("large", "envelopes", "", "");
+    rig.awaitOutput("large", 1);
+
+    sendWithKeyOf(500);
+    rig.awaitProblem("large", "can't hold a message of");
+
+    limitMessages("large-out", 2000);
+    run("upgrade", "large");
+    assertThat(rig.awaitOutput("large", 2)).hasSize(2);
+    rig.client.stop("large");
+  }
+
+  private static void sendWithKeyOf(int bytes) throws Exception {
+    var record = new ProducerRecord<>("large-in", "k".repeat(bytes), items(0, 1).getFirst());
+    record.headers().add("trace", new byte[] {'t'});
+    rig.producer.send(record).get();
+  }
+
+  private static void limitMessages(String name, int bytes) throws Exception {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    var limit =
+        new AlterConfigOp(
+            new ConfigEntry("max.message.bytes", "" + bytes), AlterConfigOp.OpType.SET);
+    rig.kafka.admin().incrementalAlterConfigs(Map.of(topic, List.of(limit))).all().get();
+    rig.kafka.awaitMetadata();
   }
 
   /** It comes last, since it replaces the store under the rig's client. */
