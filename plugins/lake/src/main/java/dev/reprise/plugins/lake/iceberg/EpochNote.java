@@ -101,7 +101,7 @@ record EpochNote(String writer, boolean onlyFences) {
         id ->
             id == own.id
                 || (own.id + " " + id).equals(table.properties().get(descendantProperty()));
-    var lineage = new SnapshotLineage(table, io);
+    var lineage = new SnapshotLineage(table, io, own.millis);
     for (boolean expired = false; ; ) {
       if (hasEpoch.test(at.snapshotId())
           || (at.parentId() != null && hasEpoch.test(at.parentId()))) {

@@ -12,16 +12,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the ancestors of a table's snapshots. Those that have expired are sought in its earlier
- * metadata, for as long as that is kept.
+ * metadata, for as long as that is kept. Each file of metadata lists only its last few
+ * predecessors, so the oldest of those leads on to others.
  */
 final class SnapshotLineage {
   private final Map<Long, Snapshot> known = new HashMap<>();
-  private final Iterator<TableMetadata.MetadataLogEntry> earlier;
   private final Map<Long, Long> parents = new HashMap<>();
   private final FileIO io;
+  private final long sinceMillis;
+  private Iterator<TableMetadata.MetadataLogEntry> earlier;
 
-  SnapshotLineage(TableMetadata table, FileIO io) {
+  /** Beyond the files that {@code table} lists, it goes back only to {@code sinceMillis}. */
+  SnapshotLineage(TableMetadata table, FileIO io, long sinceMillis) {
     this.io = io;
+    this.sinceMillis = sinceMillis;
     earlier = table.previousFiles().reversed().iterator();
     learn(table);
   }
@@ -41,7 +45,11 @@ final class SnapshotLineage {
     }
     InputFile file = io.newInputFile(earlier.next().file());
     if (file.exists()) {
-      learn(TableMetadataParser.read(file));
+      TableMetadata then = TableMetadataParser.read(file);
+      learn(then);
+      if (!earlier.hasNext() && then.lastUpdatedMillis() >= sinceMillis) {
+        earlier = then.previousFiles().reversed().iterator();
+      }
     }
     return true;
   }

@@ -165,24 +165,50 @@ class IcebergTableTest {
   @Test
   void anEpochShouldBeKnownAfterMaintenanceThatLeavesNoTraceOfIt() throws IOException {
     write("&table.write.metadata.previous-versions-max=1", rowsOf(ID), List.of(List.of(1L)));
-    Table table = table();
-    try (var files = table.newScan().planFiles()) {
-      var file = files.iterator().next().file();
-      var compacted =
-          DataFiles.builder(table.spec()).copy(file).withPath(file.location() + ".parquet").build();
-      table.newRewrite().deleteFile(file).addFile(compacted).commit();
-    }
-    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
-    table().newAppend().commit();
-    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
-    table().updateProperties().set("analysed", "1").commit();
-    table().updateProperties().set("analysed", "2").commit();
+    compactAndExpire();
 
     try (var sink = (BatchSink) connectors.sink("out", url)) {
       assertThatThrownBy(() ->
               assertThat(sink.lastPublished("p")).isEqualTo(new PublishedEpoch(1, Instant.EPOCH)))
           .hasMessageContaining("can't tell");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void metadataThatTheTableNoLongerListsShowsWhetherItHasAnEpoch(boolean rolledBack)
+      throws IOException {
+    String keepsFiles = "&table.write.metadata.delete-after-commit.enabled=false";
+    write("&table.write.metadata.previous-versions-max=1" + keepsFiles, rowsOf(ID), List.of(List.of(1L)));
+    long first = table().currentSnapshot().snapshotId();
+    write("", rowsOf(ID), List.of(List.of(2L)));
+    if (rolledBack) {
+      table().manageSnapshots().rollbackTo(first).commit();
+    }
+    compactAndExpire();
+
+    try (var sink = (BatchSink) connectors.sink("out", url)) {
+      assertThat(sink.lastPublished("p").epoch()).isEqualTo(rolledBack ? 1 : 2);
+    }
+  }
+
+  private void compactAndExpire() throws IOException {
+    Table table = table();
+    var rewrite = table.newRewrite();
+    try (var files = table.newScan().planFiles()) {
+      for (var task : files) {
+        var file = task.file();
+        var compacted =
+            DataFiles.builder(table.spec()).copy(file).withPath(file.location() + ".parquet");
+        rewrite.deleteFile(file).addFile(compacted.build());
+      }
+    }
+    rewrite.commit();
+    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    table().newAppend().commit();
+    table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    table().updateProperties().set("analysed", "1").commit();
+    table().updateProperties().set("analysed", "2").commit();
   }
 
   @Test
