@@ -536,6 +536,14 @@ public final class ClusterClient implements AutoCloseable {
     forget(history(name));
   }
 
+  /**
+   * Frees what the inputs of a pipeline that is about to be {@linkplain #forget forgotten} hold on
+   * their servers, and returns a line for each thing that is left.
+   */
+  public List<String> releaseInputs(String name) throws IOException {
+    return new InputRelease(name).ask(this);
+  }
+
   /** Throws what {@link #forget} would throw even after a purge. */
   public void checkMayForget(String name) throws IOException {
     History history = history(name);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(MoveCheck.class),
   @JsonSubTypes.Type(DivisionCheck.class),
   @JsonSubTypes.Type(ForgetCheck.class),
+  @JsonSubTypes.Type(InputRelease.class),
   @JsonSubTypes.Type(InputHandover.Sharing.class),
   @JsonSubTypes.Type(ForkClaim.Take.class),
   @JsonSubTypes.Type(ForkClaim.Release.class)

@@ -116,8 +116,7 @@ final class InputHandover {
     public long run(Store store, MarkSurvey.Reader marks) throws IOException {
       for (History other : Manifest.everyPipeline(store)) {
         if (!other.ended() && !other.version().submission().name().equals(pipeline)) {
-          checkSharedInputs(
-              other.version().submission(), pipeline, inputs, InputRules::checkSharing);
+          checkSharing(other.version().submission(), pipeline, inputs);
           refuseSharedGroups(other.version().submission());
         }
       }
@@ -137,6 +136,10 @@ final class InputHandover {
         }
       });
     }
+  }
+
+  static void checkSharing(Submission other, String pipeline, Map<String, String> inputs) {
+    checkSharedInputs(other, pipeline, inputs, InputRules::checkSharing);
   }
 
   private static void checkSharedInputs(

@@ -106,6 +106,14 @@ public final class Connectors {
     return new ConnectorGuard(connector).call(() -> connector.discard(address));
   }
 
+  /** As {@link Connector#release}. */
+  public boolean release(String input, String url, Map<String, Source.Cursor> cursors)
+      throws IOException {
+    Connector connector = connector(url);
+    Address address = address(input, InputUrl.parse(url).url());
+    return new ConnectorGuard(connector).call(() -> connector.release(address, cursors));
+  }
+
   /** An input as {@link InputRules} are given it, with its secrets unresolved. */
   public Address written(String input, String url) {
     return isFolder(url)

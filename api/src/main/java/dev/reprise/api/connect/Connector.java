@@ -76,6 +76,15 @@ public interface Connector {
     return false;
   }
 
+  /**
+   * Frees what an input has {@linkplain #leftBehind left behind}, if its last cursors show that it
+   * is still its own. Its pipeline is being deleted, and no other in the store shares the input.
+   * Returns whether nothing is left.
+   */
+  default boolean release(Address input, Map<String, Source.Cursor> cursors) throws IOException {
+    return false;
+  }
+
   default Sink sink(Address address) throws IOException {
     throw new IllegalArgumentException(scheme() + ":// can't be an output");
   }

@@ -67,6 +67,7 @@ public final class PurgeCommand extends PipelineCommand {
       }
       client.checkMayForget(name);
       purge(client, Instant.EPOCH, Instant.ofEpochMilli(Long.MAX_VALUE));
+      client.releaseInputs(name).forEach(Terminal::note);
       client.forget(name);
       Terminal.note(name + " has been deleted, and its name is free.");
       return Exit.OK;

@@ -178,6 +178,38 @@ class PostgresIT {
     rig.client.cancel("users");
   }
 
+  @Test
+  void aPurgeDropsASlotThatNobodyElseHasMadeOrNeeds() throws Exception {
+    for (String name : List.of("own", "remade", "forked")) {
+      makeWithCopy(name);
+      reprise("submit", copying(name, "id INT", "id"), "--name=" + name, "--epoch=300ms");
+      sql("INSERT INTO " + name + " VALUES (1)");
+      awaitRows("TABLE " + name + "_copy", "1|1");
+      rig.client.cancel(name);
+      awaitRows("SELECT active::text FROM pg_replication_slots" + ofSlot(name), "false");
+    }
+    sql("SELECT pg_drop_replication_slot('reprise_remade_remade')");
+    sql("INSERT INTO remade VALUES (2)");
+    sql("SELECT pg_create_logical_replication_slot('reprise_remade_remade', 'pgoutput')");
+    reprise("fork", "forked", "heir");
+    rig.client.stop("heir");
+
+    reprise("purge", "own", "--all");
+    assertThat(sql("SELECT 1 FROM pg_replication_slots" + ofSlot("own"))).isEmpty();
+    for (String name : List.of("remade", "forked")) {
+      var purged = rig.cluster.cli().run("purge", name, "--all");
+      purged.orThrow();
+      assertThat(purged.err()).contains("pg_drop_replication_slot");
+      awaitRows("SELECT active::text FROM pg_replication_slots" + ofSlot(name), "false");
+      sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots" + ofSlot(name));
+    }
+    rig.client.cancel("heir");
+  }
+
+  private static String ofSlot(String pipeline) {
+    return " WHERE slot_name = 'reprise_%s_%1$s'".formatted(pipeline);
+  }
+
   /** A pipeline that is stopped stands for one whose tasks are slow to start. */
   @Test
   void anInputWithNoSnapshotGetsEveryChangeOnceItsCommandHasReturned() throws Exception {

@@ -3,8 +3,10 @@ package dev.reprise.plugins.postgres;
 import dev.reprise.api.connect.Source;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes lines from the thread that reads the database to a source's task, which must not wait. A
  * transaction that has been begun holds up every epoch, so one is begun only once it is all here,
- * unless it does not fit.
+ * if need be on disk.
  */
 final class ChangeQueue implements Source.Reader {
   private static final int MOST_BYTES = 8 << 20;
@@ -23,11 +25,11 @@ final class ChangeQueue implements Source.Reader {
   private static final int READ_BYTES = 64 << 10;
   private static final Duration LATELY = Duration.ofSeconds(5);
 
-  /** A line, which is empty if only the position has moved. */
+  /** A line, which is empty if only the position has moved, after any that are spooled. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Item(byte[] line, Supplier<ChangePosition> after) {
+  private record Item(byte[] line, Supplier<ChangePosition> after, @Nullable SpooledLines spooled) {
     int weight() {
-      return Math.min(line.length + ITEM_BYTES, MOST_BYTES);
+      return spooled != null ? 0 : Math.min(line.length + ITEM_BYTES, MOST_BYTES);
     }
   }
 
@@ -46,7 +48,12 @@ final class ChangeQueue implements Source.Reader {
   /** The weight of the items that have been added since then. */
   private long openBytes;
 
-  /** Whether the transaction that is being added does not fit, even alone. */
+  /** The rest of the transaction that is being added, once that alone has filled the queue. */
+  private volatile @Nullable SpooledLines spool;
+
+  Path spoolFolder = Path.of(System.getProperty("java.io.tmpdir"));
+
+  /** Whether that transaction does not fit on the disk either, and so must be begun. */
   private volatile boolean overflows;
 
   /** When the log was last seen to end at a place that has been added. */
@@ -64,21 +71,30 @@ final class ChangeQueue implements Source.Reader {
 
   /** Returns false if there was no room for a second. */
   boolean offer(byte[] line, Supplier<ChangePosition> after) throws InterruptedException {
-    var item = new Item(line, after);
-    if (!room.tryAcquire(item.weight())) {
-      overflows = openBytes + item.weight() > MOST_BYTES;
-      if (!room.tryAcquire(item.weight(), 1, TimeUnit.SECONDS)) {
-        return false;
+    var item = new Item(line, after, null);
+    boolean within = isWithinTransaction(after);
+    if (!overflows && openBytes + item.weight() > MOST_BYTES) {
+      SpooledLines rest = Objects.requireNonNullElseGet(spool, () -> new SpooledLines(spoolFolder));
+      spool = rest;
+      openBytes = MOST_BYTES;
+      if (rest.add(line) && within) {
+        added = after;
+        return true;
       }
+      item = new Item(new byte[0], after, rest);
+      overflows = within;
+    } else if (!room.tryAcquire(item.weight(), 1, TimeUnit.SECONDS)) {
+      return false;
     }
-    overflows = false;
     openBytes += item.weight();
     items.add(item);
+    spool = null;
     added = after;
     addedItems++;
-    if (!isWithinTransaction(after)) {
+    if (!within) {
       wholeItems = addedItems;
       openBytes = 0;
+      overflows = false;
     }
     return true;
   }
@@ -103,7 +119,15 @@ final class ChangeQueue implements Source.Reader {
     int freed = 0;
     boolean finishes = isWithinTransaction();
     for (int count = 0; count < limit && lines.size() < READ_BYTES && hasMore(); count++) {
-      Item next = items.remove();
+      Item next = items.element();
+      if (next.spooled != null) {
+        if (!next.spooled.isEmpty()) {
+          lines.writeBytes(next.spooled.take()); // No epoch ends here, so the cursor can wait.
+          continue;
+        }
+        next.spooled.close();
+      }
+      items.remove();
       lines.writeBytes(next.line);
       taken = next.after;
       takenItems++;
@@ -148,5 +172,15 @@ final class ChangeQueue implements Source.Reader {
   @Override
   public Source.Cursor cursor() {
     return taken.get().cursor();
+  }
+
+  void close() throws IOException {
+    try (SpooledLines _ = spool) {
+      for (Item item : items) {
+        if (item.spooled != null) {
+          item.spooled.close();
+        }
+      }
+    }
   }
 }

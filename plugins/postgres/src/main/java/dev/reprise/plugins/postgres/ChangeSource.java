@@ -47,6 +47,7 @@ final class ChangeSource implements Source {
   private boolean carriesOn;
   private volatile @Nullable String holdUp;
   private final List<Thread> reading = new ArrayList<>();
+  private final List<ChangeQueue> queues = new ArrayList<>();
 
   /** Where the rows ended, and so where the changes begin. */
   private final CompletableFuture<ChangePosition> handOver = new CompletableFuture<>();
@@ -203,6 +204,7 @@ final class ChangeSource implements Source {
   @Override
   public Reader open(Partition partition, Cursor from) throws IOException {
     var queue = new ChangeQueue(startAt(ChangePosition.of(from)), partition.name().equals(ROWS));
+    queues.add(queue);
     var origin = originOf(partition);
     Thread thread =
         Thread.ofVirtual()
@@ -325,15 +327,28 @@ final class ChangeSource implements Source {
 
   /** Refuses a slot that lacks changes which follow these cursors. */
   void checkSlot(Map<String, Cursor> cursors) throws IOException {
-    var changes = ChangePosition.of(cursors.getOrDefault(CHANGES, Cursor.START));
-    var read =
-        changes.isStart() ? ChangePosition.of(cursors.getOrDefault(ROWS, Cursor.START)) : changes;
+    ChangePosition read = positionIn(cursors);
     if (!read.isStart()) {
       try (Connection connection = connect(url, Map.of())) {
         slot.checkHolds(connection, read);
       } catch (SQLException e) {
         throw url.failure(e);
       }
+    }
+  }
+
+  private static ChangePosition positionIn(Map<String, Cursor> cursors) {
+    var changes = ChangePosition.of(cursors.getOrDefault(CHANGES, Cursor.START));
+    return changes.isStart()
+        ? ChangePosition.of(cursors.getOrDefault(ROWS, Cursor.START))
+        : changes;
+  }
+
+  boolean dropSlotLeftAt(Map<String, Cursor> cursors) throws IOException {
+    try (Connection connection = connect(url, Map.of())) {
+      return slot.dropIfLeftAt(connection, positionIn(cursors).lsn());
+    } catch (SQLException e) {
+      throw url.failure(e);
     }
   }
 
@@ -357,7 +372,10 @@ final class ChangeSource implements Source {
 
   /** Interrupting a virtual thread also ends its wait for the network. */
   @Override
-  public void close() {
+  public void close() throws IOException {
     reading.forEach(Thread::interrupt);
+    for (ChangeQueue queue : queues) {
+      queue.close();
+    }
   }
 }

@@ -44,6 +44,12 @@ public final class PostgresCdcConnector implements Connector {
                 : ""));
   }
 
+  /** The publication stays, since it keeps no log, and a copy of the slot may use it. */
+  @Override
+  public boolean release(Address input, Map<String, Source.Cursor> cursors) throws IOException {
+    return new ChangeSource(input).dropSlotLeftAt(cursors);
+  }
+
   /** A slot that the user has named may be another pipeline's. */
   @Override
   public boolean discard(Address input) throws IOException {

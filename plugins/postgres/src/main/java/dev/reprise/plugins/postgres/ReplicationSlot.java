@@ -179,6 +179,23 @@ record ReplicationSlot(String name, String publication) {
         connection, "SELECT pg_replication_slot_advance(?, '0/0'::pg_lsn + ?::numeric)", name, lsn);
   }
 
+  /**
+   * Drops it, unless it is in use or lies beyond that place, as one does that was made again or
+   * that another reader has gone on with. Returns whether it has gone.
+   */
+  boolean dropIfLeftAt(Connection connection, long lsn) throws SQLException {
+    Sql.texts(
+        connection,
+        """
+        SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+        WHERE slot_name = ? AND database = current_database() AND NOT active
+          AND ?::numeric BETWEEN confirmed_flush_lsn - '0/0' AND pg_current_wal_flush_lsn() - '0/0'\
+        """,
+        name,
+        lsn);
+    return confirmed(connection).isEmpty();
+  }
+
   /** Drops it, and the publication if that was named for it. */
   void drop(Connection connection) throws SQLException {
     evictEarlierReader(connection);

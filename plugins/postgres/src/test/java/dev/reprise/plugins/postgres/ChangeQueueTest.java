@@ -4,13 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Source;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ChangeQueueTest {
-  private static final class Dropped implements Source.Receiver {
+  private static final class Taken implements Source.Receiver {
+    final ByteArrayOutputStream all = new ByteArrayOutputStream();
+
     @Override
-    public void lines(byte[] array, int from, int to) {}
+    public void lines(byte[] array, int from, int to) {
+      all.write(array, from, to - from);
+    }
 
     @Override
     public void message(long offset, Message message) {}
@@ -24,15 +33,57 @@ class ChangeQueueTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anUnfinishedTransactionIsBegunOnlyIfItAloneFillsTheQueue(boolean alone) throws Exception {
-    var between = ChangePosition.first(false, 1, TableVersion.NONE);
-    var within = between.afterChanges(1, Landmark.NONE);
-    var queue = new ChangeQueue(between, false);
-    queue.offer(new byte[6 << 20], () -> alone ? within : between);
+  private final ChangePosition between = ChangePosition.first(false, 1, TableVersion.NONE);
+  private final ChangePosition within = between.afterChanges(1, Landmark.NONE);
+  private final ChangeQueue queue = new ChangeQueue(between, false);
+  private final ByteArrayOutputStream offered = new ByteArrayOutputStream();
+  private final Taken taken = new Taken();
+
+  @Test
+  void anUnfinishedTransactionIsNotBegunToMakeRoom() throws Exception {
+    queue.offer(new byte[6 << 20], () -> between);
     while (queue.offer(new byte[1 << 20], () -> within)) {}
-    while (queue.read(10, new Dropped()) == Source.Status.MORE) {}
-    assertThat(queue.isWithinTransaction()).isEqualTo(alone);
+    takeAll();
+    assertThat(queue.isWithinTransaction()).isFalse();
+  }
+
+  @Test
+  void aTransactionThatIsLargerThanTheQueueIsBegunOnlyOnceItIsWhole() throws Exception {
+    for (int end : List.of(2, 3)) {
+      for (int line = 0; line < 120; line++) {
+        offer(line);
+        assertThat(queue.isWithinTransaction()).isFalse();
+      }
+      endAt(end);
+    }
+  }
+
+  @Test
+  void itIsBegunIfTheDiskHasNoRoom(@TempDir Path dir) throws Exception {
+    queue.spoolFolder = dir.resolve("absent");
+    for (int line = 0; line < 120; line++) {
+      offer(line);
+    }
+    assertThat(queue.isWithinTransaction()).isTrue();
+    endAt(2);
+  }
+
+  private void offer(int number) throws Exception {
+    var line = new byte[100_000];
+    Arrays.fill(line, (byte) number);
+    assertThat(queue.offer(line, () -> within)).isTrue();
+    offered.write(line);
+    takeAll();
+  }
+
+  private void endAt(long lsn) throws Exception {
+    assertThat(queue.offer(new byte[0], () -> between.at(lsn))).isTrue();
+    takeAll();
+    assertThat(queue.cursor()).isEqualTo(between.at(lsn).cursor());
+    assertThat(Arrays.mismatch(taken.all.toByteArray(), offered.toByteArray())).isEqualTo(-1);
+  }
+
+  private void takeAll() throws IOException {
+    while (queue.read(10, taken) == Source.Status.MORE) {}
   }
 }
