@@ -21,3 +21,11 @@ tests:
       - {expr: count(ALERTS), eval_time: 9m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="RepriseDiskFilling"})', eval_time: 30m, exp_samples: [{labels: "{}", value: 1}]}
       - {expr: count(ALERTS), eval_time: 50m, exp_samples: []}
+  - name: Late records raise a ticket for an hour
+    interval: 1m
+    input_series:
+      - {series: 'reprise_late_records_total{pipeline="p"}', values: 0x9 40x80}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 9m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="RepriseLateRecords"})', eval_time: 30m, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: count(ALERTS), eval_time: 80m, exp_samples: []}

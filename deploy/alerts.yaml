@@ -51,6 +51,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.operator }} in {{ $labels.pipeline }} gets records, but its watermark stands still, so no window closes. The console shows what holds it."
+      - alert: RepriseLateRecords
+        expr: increase(reprise_late_records_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.pipeline }} has left late records out of its windows. Run reprise status {{ $labels.pipeline }}."
       - alert: RepriseLagging
         expr: reprise_behind_for_seconds > 600
         labels: {severity: ticket}

@@ -10,6 +10,8 @@
 
 **Test.** `StoreMountTest`. It was written with the fix.
 
-**What failed on the way.** Refusing every empty store would also refuse one that was deleted on purpose. A node with an empty folder of its own still can't tell.
+**What failed on the way.** Refusing every empty store would also refuse one that was deleted on purpose.
+
+**A new node,** which has no note, could not tell until 0.8.0. It now makes no store under a mount point that `/etc/fstab` names and that is not mounted (`aNewNodeMakesNoStoreUnderAMountThatItsMachineLacks`). If only a script mounts the store, the machine looks just as it does at a cluster's first start. An option for that start would be a step in every first deployment, and once in a shared unit file it would guard nothing.
 
 **Cost.** One small file on each node.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,9 +22,11 @@ record StoreMount(Store store, Path file) {
 
   /** Call it before anything is written to the store. */
   void refuseIfAway() throws IOException {
-    if (store instanceof DirectoryStore
-        && Files.exists(file)
-        && store.list("cluster/", "").isEmpty()) {
+    if (!(store instanceof DirectoryStore) || !store.list("cluster/", "").isEmpty()) {
+      return;
+    }
+    refuseIfUnmounted(Path.of(store.url()), Path.of("/etc/fstab"), Path.of("/proc/self/mounts"));
+    if (Files.exists(file)) {
       String noted = new String(Files.readAllBytes(file), UTF_8);
       if (noted.startsWith(store.url() + " on ") && !noted.equals(description())) {
         throw new IOException(
@@ -31,6 +34,45 @@ record StoreMount(Store store, Path file) {
                 .formatted(noted, file));
       }
     }
+  }
+
+  /** A machine that has never had the store can still know which mounts it should have. */
+  static void refuseIfUnmounted(Path store, Path declared, Path mounted) throws IOException {
+    if (!Files.isReadable(declared) || !Files.isReadable(mounted)) {
+      return;
+    }
+    List<Path> present = mountPoints(mounted);
+    Path place = real(store);
+    for (Path point : mountPoints(declared)) {
+      // A mount on the way down from it has the store, whatever it lacks itself.
+      if (point.getParent() != null
+          && place.startsWith(point)
+          && present.stream().noneMatch(it -> it.startsWith(point) && place.startsWith(it))) {
+        throw new IOException(
+            "the store is empty, and lies under %s, which %s names but which is not mounted. Mount that, or put the store elsewhere"
+                .formatted(point, declared));
+      }
+    }
+  }
+
+  private static List<Path> mountPoints(Path table) throws IOException {
+    return new String(Files.readAllBytes(table), UTF_8)
+        .lines()
+        .map(line -> line.strip().split("\\s+", -1))
+        .filter(words -> words.length > 1 && !words[0].startsWith("#") && words[1].startsWith("/"))
+        .map(words -> Path.of(words[1].replace("\\040", " ")))
+        .toList();
+  }
+
+  /** The same path with no links, as far as it exists. */
+  private static Path real(Path path) throws IOException {
+    Path whole = path.toAbsolutePath().normalize();
+    Path nearest = nearest(whole);
+    return nearest.toRealPath().resolve(nearest.relativize(whole));
+  }
+
+  private static Path nearest(Path absolute) {
+    return Files.exists(absolute) ? absolute : nearest(requireNonNull(absolute.getParent()));
   }
 
   /** The node's disk is a cache, so its failing stops nothing. */
@@ -45,11 +87,7 @@ record StoreMount(Store store, Path file) {
   }
 
   private String description() throws IOException {
-    Path nearest = Path.of(store.url()).toAbsolutePath();
-    while (!Files.exists(nearest)) {
-      nearest = requireNonNull(nearest.getParent());
-    }
-    FileStore system = Files.getFileStore(nearest);
+    FileStore system = Files.getFileStore(nearest(Path.of(store.url()).toAbsolutePath()));
     return store.url() + " on " + system;
   }
 }

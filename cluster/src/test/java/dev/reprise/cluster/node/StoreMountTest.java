@@ -38,6 +38,22 @@ class StoreMountTest {
     }
   }
 
+  @Test
+  void aNewNodeMakesNoStoreUnderAMountThatItsMachineLacks() throws IOException {
+    Path point = Files.createDirectory(dir.toRealPath().resolve("shared disk"));
+    String line = "nas:/streams %s nfs rw 0 0\n".formatted(point.toString().replace(" ", "\\040"));
+    String root = "/dev/sda / ext4 rw 0 0\n";
+    Path declared = Files.writeString(dir.resolve("fstab"), root + "\n# /old\n" + line);
+    Path mounted = Files.writeString(dir.resolve("mounts"), root);
+    Path store = Files.createSymbolicLink(dir.resolve("link"), point).resolve("prod/store");
+
+    assertThatIOException()
+        .isThrownBy(() -> StoreMount.refuseIfUnmounted(store, declared, mounted))
+        .withMessageContainingAll("shared disk", "not mounted");
+    StoreMount.refuseIfUnmounted(dir.resolve("shared disk 2"), declared, mounted);
+    StoreMount.refuseIfUnmounted(store, declared, Files.writeString(mounted, root + line));
+  }
+
   private void start(Path mount) throws IOException {
     Node.start(Node.Options.local(mount + "/store", dir.resolve("node")).with(TestCluster.PATIENT))
         .close(TestCluster.UNHURRIED);
