@@ -100,7 +100,8 @@ public final class OutgoingValues {
     };
   }
 
-  private static <E extends Exception> ByteWriter prefix(Encoding.Registered encoding, SchemaIds<E> ids) throws E {
+  private static <E extends Exception> ByteWriter prefix(
+      Encoding.Registered encoding, SchemaIds<E> ids) throws E {
     var prefix = new ByteWriter();
     prefix.write(SchemaId.prefix(ids.of(encoding)));
     return prefix;

@@ -240,7 +240,8 @@ final class KafkaSource implements Source, PartitionReader.Owner {
             .formatted(partition, cutAt, offset - 1));
   }
 
-  private void skip(TopicPartition partition, SkippedOffsets offsets, String loss) throws IOException {
+  private void skip(TopicPartition partition, SkippedOffsets offsets, String loss)
+      throws IOException {
     if (!skipsLosses) {
       throw new IOException(
           loss

@@ -140,7 +140,11 @@ class BrokerClientTest {
         var cluster = new MetadataResponseData().setClusterId("cluster").setControllerId(1);
         cluster
             .brokers()
-            .add(new MetadataResponseBroker().setNodeId(1).setHost(broker.host()).setPort(broker.port()));
+            .add(
+                new MetadataResponseBroker()
+                    .setNodeId(1)
+                    .setHost(broker.host())
+                    .setPort(broker.port()));
         yield cluster;
       }
       case FIND_COORDINATOR ->

@@ -39,7 +39,8 @@ public record ColumnLimit(
 
     /**
      * The bytes of a whole message as it is published, with 10 more for each header, are within the
-     * bounds, if need be once they are compressed. Its path names Kafka's kind of compression. It holds from feature level 8 on.
+     * bounds, if need be once they are compressed. Its path names Kafka's kind of compression. It
+     * holds from feature level 8 on.
      */
     MESSAGE_BYTES
   }

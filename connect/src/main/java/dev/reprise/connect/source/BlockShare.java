@@ -7,7 +7,6 @@ import dev.reprise.formats.framing.BlockLines;
 import dev.reprise.formats.framing.Framing;
 import dev.reprise.store.Checked;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 

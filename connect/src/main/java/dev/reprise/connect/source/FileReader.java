@@ -142,7 +142,13 @@ abstract sealed class FileReader implements Source.Reader
     int end;
     if (framed != null) {
       long length = last ? read.offset() + got : Long.MAX_VALUE;
-      end = framed.cut(source.blocks, new Bytes(buffer, START, START + got), read.offset(), length, maxLines);
+      end =
+          framed.cut(
+              source.blocks,
+              new Bytes(buffer, START, START + got),
+              read.offset(),
+              length,
+              maxLines);
       long taken;
       try {
         taken = end == 0 ? 0 : framed.keep(source.blocks, read.taken(), maxLines);

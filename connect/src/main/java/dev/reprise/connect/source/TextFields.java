@@ -60,7 +60,8 @@ record TextFields(RowSchema.Type type, @Nullable UnaryOperator<Object> change) {
   private static TextFields of(
       RowSchema.Type type, String path, Set<String> text, Set<String> bytes) {
     if (type.name() == TypeName.BYTES && text.contains(path)) {
-      return new TextFields(RowSchema.Type.of(TypeName.JSON), it -> json(decoded((byte[]) it, path)));
+      return new TextFields(
+          RowSchema.Type.of(TypeName.JSON), it -> json(decoded((byte[]) it, path)));
     } else if (type.name() == TypeName.JSON && text.contains(path)) {
       return new TextFields(RowSchema.Type.of(TypeName.STRING), null);
     } else if ((type.name() == TypeName.STRING || type.name() == TypeName.JSON)

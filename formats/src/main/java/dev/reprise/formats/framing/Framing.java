@@ -51,7 +51,12 @@ public interface Framing {
    * that to {@code large} instead, and uses no bytes beyond it.
    */
   default int cut(
-      Bytes bytes, long offset, boolean last, int limit, ByteWriter lines, Consumer<BlockLines> large)
+      Bytes bytes,
+      long offset,
+      boolean last,
+      int limit,
+      ByteWriter lines,
+      Consumer<BlockLines> large)
       throws IOException {
     return cut(bytes, offset, last, limit, lines);
   }

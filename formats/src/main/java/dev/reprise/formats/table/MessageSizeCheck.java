@@ -2,21 +2,21 @@ package dev.reprise.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.api.connect.Sink;
-import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.GZIPOutputStream;
-import org.xerial.snappy.SnappyOutputStream;
-import java.io.UncheckedIOException;
 import java.util.function.UnaryOperator;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.xerial.snappy.SnappyOutputStream;
 
 /** Holds messages to a limit of {@link ColumnLimit.Measure#MESSAGE_BYTES}. */
 final class MessageSizeCheck {

@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.JsonName;
+import dev.reprise.api.Message;
 import dev.reprise.api.connect.ColumnLimit;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Formats;
 import dev.reprise.formats.OutgoingValues;
 import java.io.IOException;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.reprise.api.Message;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -26,6 +24,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LimitCheckTest {
   record Line(String item, @Nullable BigDecimal price, List<Integer> sizes) {}

@@ -553,7 +553,11 @@ class KafkaIT {
     }
     rig.submit("deleted", "copy", "", "");
     Rig.eventually(() ->
-        rig.cluster.cli().run("status", "deleted").out().matches("(?s).*skipped-tombstones\\W+2\\b.*"));
+        rig.cluster
+            .cli()
+            .run("status", "deleted")
+            .out()
+            .matches("(?s).*skipped-tombstones\\W+2\\b.*"));
     rig.client.cancel("deleted");
   }
 

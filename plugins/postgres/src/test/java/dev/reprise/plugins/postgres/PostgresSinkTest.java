@@ -409,7 +409,8 @@ class PostgresSinkTest {
     try (Sink sink = sink("t");
         Sink lenient = sink("t", "refused", "set-aside")) {
       limits =
-          new LimitCheck("out", rows, it -> it, LimitCheck.toStore(sink.limits(StagedRows.schemaOf(rows))));
+          new LimitCheck(
+              "out", rows, it -> it, LimitCheck.toStore(sink.limits(StagedRows.schemaOf(rows))));
       assertThat(lenient.limits(StagedRows.schemaOf(rows))).isEmpty();
     }
     Set<Boolean> verdicts = new HashSet<>();

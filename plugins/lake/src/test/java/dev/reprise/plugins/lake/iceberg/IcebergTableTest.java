@@ -179,7 +179,10 @@ class IcebergTableTest {
   void metadataThatTheTableNoLongerListsShowsWhetherItHasAnEpoch(boolean rolledBack)
       throws IOException {
     String keepsFiles = "&table.write.metadata.delete-after-commit.enabled=false";
-    write("&table.write.metadata.previous-versions-max=1" + keepsFiles, rowsOf(ID), List.of(List.of(1L)));
+    write(
+        "&table.write.metadata.previous-versions-max=1" + keepsFiles,
+        rowsOf(ID),
+        List.of(List.of(1L)));
     long first = table().currentSnapshot().snapshotId();
     write("", rowsOf(ID), List.of(List.of(2L)));
     if (rolledBack) {
