@@ -63,7 +63,7 @@ final class AvroBlock implements BlockLines {
       case "null" -> bytes;
       case "deflate" ->
           new InflaterInputStream(bytes, new Inflater(true), 16 << 10) {
-            /** The count of records shows whether a stream with no final part lacks any. */
+            // The count of records shows whether a stream with no final part lacks any.
             @Override
             public int read(byte[] into, int from, int length) throws IOException {
               try {
