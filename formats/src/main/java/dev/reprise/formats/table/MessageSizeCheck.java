@@ -56,13 +56,13 @@ final class MessageSizeCheck {
   }
 
   private void checkFinished(Message message) throws IOException {
-    List<byte @Nullable []> parts = new ArrayList<>(Arrays.asList(message.key(), message.value()));
+    List<byte[]> parts = new ArrayList<>(List.of(orEmpty(message.key()), orEmpty(message.value())));
     for (Message.Header header : message.headers()) {
       parts.add(header.name().getBytes(UTF_8));
-      parts.add(header.value());
+      parts.add(orEmpty(header.value()));
     }
     long framing = (long) HEADER_BYTES * message.headers().size();
-    long bytes = framing + parts.stream().mapToLong(it -> it == null ? 0 : it.length).sum();
+    long bytes = framing + parts.stream().mapToLong(it -> it.length).sum();
     if (bytes > most && !compression.equals("none")) {
       bytes = framing + compressedBytes(parts);
     }
@@ -73,8 +73,12 @@ final class MessageSizeCheck {
     }
   }
 
+  private static byte[] orEmpty(byte @Nullable [] bytes) {
+    return bytes == null ? new byte[0] : bytes;
+  }
+
   /** Snappy stands in for LZ4, which finds about the same repeats. */
-  private long compressedBytes(List<byte @Nullable []> parts) throws IOException {
+  private long compressedBytes(List<byte[]> parts) throws IOException {
     var compressed = new ByteArrayOutputStream();
     try (OutputStream out =
         switch (compression) {
@@ -83,9 +87,7 @@ final class MessageSizeCheck {
           default -> new SnappyOutputStream(compressed);
         }) {
       for (byte[] part : parts) {
-        if (part != null) {
-          out.write(part);
-        }
+        out.write(part);
       }
     }
     return compressed.size();
