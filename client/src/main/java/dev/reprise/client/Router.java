@@ -1,5 +1,8 @@
 package dev.reprise.client;
 
+import dev.reprise.store.Parallel;
+import java.util.Objects;
+import java.util.List;
 import dev.reprise.protocol.Farewell;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Reply;
@@ -149,30 +152,35 @@ final class Router {
         || (verdict == StoreProof.Verdict.LIKELY && request.onlyReads());
   }
 
+  /** A pulse is old too if the store has been away, so the nodes that it names are asked. */
   private void checkAnyNodeLives(Member silent) throws IOException {
     Term term = term();
+    if (!term.controller().equals(silent)) {
+      return;
+    }
     Instant pulse = Instant.ofEpochMilli(term.pulseMillis());
-    if (term.controller().equals(silent)
-        && (pulse.plus(ELECTION).isBefore(Instant.now()) || endedWithoutHeir(term))) {
+    Optional<List<Member>> heirs =
+        pulse.plus(ELECTION).isBefore(Instant.now())
+            ? Optional.of(Objects.requireNonNullElse(term.heirs(), List.of()))
+            : Farewell.of(store, term).map(Farewell::heirs);
+    if (heirs.isPresent()
+        && !Parallel.map(Thread::startVirtualThread, heirs.get(), it -> isIn(term, it))
+            .contains(true)
+        && term().number() == term.number()) {
       throw new NoCluster(
           store.url(), "the last node was alive at " + pulse.truncatedTo(ChronoUnit.SECONDS));
     }
   }
 
-  private boolean endedWithoutHeir(Term term) throws IOException {
-    Optional<Farewell> farewell = Farewell.of(store, term);
-    if (farewell.isEmpty()) {
+  /** A node that is in a term which this store lacks works on the one that it was copied from. */
+  private boolean isIn(Term term, Member node) throws InterruptedIOException {
+    try {
+      return !(calls.call(node, new Request.Pulse()) instanceof Reply.Pulsed pulsed)
+          || pulsed.term().number() <= term.number();
+    } catch (NodeCalls.Unanswered e) {
+      LOG.debug("{}", e.getMessage());
       return false;
     }
-    for (Member heir : farewell.get().heirs()) {
-      try {
-        calls.call(heir, new Request.Overview());
-        return false;
-      } catch (NodeCalls.Unanswered e) {
-        LOG.debug("{}", e.getMessage());
-      }
-    }
-    return term().number() == term.number();
   }
 
   private Term term() throws IOException {

@@ -127,13 +127,26 @@ public sealed interface ControlMessage {
    * @param measured whether it has run there long enough for them to be trusted
    * @param successor the address of the node that should lead it next
    * @param moving whether it is warming other nodes, in order to move
+   * @param slow the nodes that it has lately left out, if any
    */
   record Demand(
-      Map<String, Double> loads, boolean measured, @Nullable String successor, boolean moving) {
+      Map<String, Double> loads,
+      boolean measured,
+      @Nullable String successor,
+      boolean moving,
+      @Nullable List<SlowNode> slow) {
     public Demand(Map<String, Double> loads, boolean measured) {
-      this(loads, measured, null, false);
+      this(loads, measured, null, false, null);
+    }
+
+    /** Whether the node is to have none of its tasks, for being slow. */
+    public boolean leavesOut(Member node) {
+      return slow != null && slow.stream().anyMatch(it -> it.node.equals(node) && it.ban.holds(0));
     }
   }
+
+  /** As {@link Placement#leaveOut}. The ban's time counts from when this was sent. */
+  record SlowNode(Member node, @Nullable Member spare, Ban ban) {}
 
   /**
    * What the controller knows of load, for a node's leaders to place tasks by.
@@ -142,13 +155,15 @@ public sealed interface ControlMessage {
    * @param busy the addresses of nodes to choose last
    * @param moves by pipeline
    * @param roomy for each new pipeline, the addresses of the nodes to choose first
+   * @param slow for each pipeline whose leader is new, the nodes that the last had left out
    */
   record Advice(
       boolean crowded,
       List<String> busy,
       Map<String, Move> moves,
-      Map<String, List<String>> roomy) {
-    static final Advice NONE = new Advice(false, List.of(), Map.of(), Map.of());
+      Map<String, List<String>> roomy,
+      @Nullable Map<String, List<SlowNode>> slow) {
+    static final Advice NONE = new Advice(false, List.of(), Map.of(), Map.of(), null);
   }
 
   /** A pipeline's share is to leave the node at the address {@code from}. */

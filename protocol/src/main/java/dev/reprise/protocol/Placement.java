@@ -1,5 +1,7 @@
 package dev.reprise.protocol;
 
+import dev.reprise.protocol.ControlMessage.SlowNode;
+import java.util.ArrayList;
 import dev.reprise.protocol.ControlMessage.Advice;
 import dev.reprise.protocol.ControlMessage.Move;
 import dev.reprise.store.manifest.History;
@@ -40,7 +42,7 @@ public final class Placement {
   private record LeftOut(@Nullable Member spare, Ban ban) {}
 
   private final Member self;
-  private final Map<Share, LeftOut> leftOut = new HashMap<>();
+  private final Map<Share, LeftOut> leftOut = new LinkedHashMap<>();
   private final Map<Member, Ban> bans = new LinkedHashMap<>();
   private Map<Member, Long> joinedAt = new LinkedHashMap<>();
   private final Map<String, Member> byAddress = new HashMap<>();
@@ -160,13 +162,38 @@ public final class Placement {
     }
   }
 
-  /** Undoes {@link #leaveOut}. */
-  public void takeBack(String pipeline, Member node) {
-    leftOut.remove(new Share(pipeline, node));
+  /** The nodes that a pipeline has left out and not yet forgiven, for its next leader. */
+  public List<SlowNode> slowNodes(String pipeline, long now) {
+    List<SlowNode> slow = new ArrayList<>();
+    leftOut.forEach((share, it) -> {
+      if (share.pipeline.equals(pipeline) && !it.ban.isForgiven(now)) {
+        slow.add(new SlowNode(share.node, it.spare, it.ban.endingAt(it.ban.until() - now)));
+      }
+    });
+    return slow;
+  }
+
+  /** Takes over the {@link #slowNodes} of a pipeline's last leader. */
+  public void inherit(String pipeline, long now) {
+    List<SlowNode> slow = advice.slow() == null ? null : advice.slow().get(pipeline);
+    for (SlowNode it : slow == null ? List.<SlowNode>of() : slow) {
+      Ban ban = it.ban().endingAt(now + it.ban().until());
+      leftOut.put(new Share(pipeline, it.node()), new LeftOut(it.spare(), ban));
+    }
   }
 
   public boolean isLeftOut(String pipeline, Member node, long now) {
     return leftOut(pipeline, node, now) != null;
+  }
+
+  /**
+   * Whether another node should lead the pipeline. Leading takes time from this node's tasks, so if
+   * those are slow, it gives up only them. The next leader's would be as slow.
+   */
+  public boolean leaderLeaves(String pipeline, long now) {
+    return roster.drains(self)
+        || roster.sickness(self) != null
+        || advisedRelief(pipeline, self, now) != null;
   }
 
   private @Nullable LeftOut leftOut(String pipeline, Member node, long now) {
@@ -195,6 +222,10 @@ public final class Placement {
         && leftOut(pipeline, own.spare, now) == null) {
       return own.spare;
     }
+    return advisedRelief(pipeline, node, now);
+  }
+
+  private @Nullable Member advisedRelief(String pipeline, Member node, long now) {
     Move move = advice.moves().get(pipeline);
     return move != null && move.from().equals(node.address()) && usable(move.to(), now)
         ? move.to()

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param storeUrl as the controller knows it; null in those releases
  * @param level the cluster's {@link FeatureLevel}, which is that of the term before unless this one
  *     was claimed to raise it; 0 in 0.4.0 and earlier
+ * @param heirs a few of the other nodes, for a client that finds the controller gone; null before
+ *     the first pulse, and in 0.7.0 and earlier
  */
 public record Term(
     long number,
@@ -29,12 +31,13 @@ public record Term(
     long pulseMillis,
     long pulses,
     @Nullable String storeUrl,
-    int level) {
+    int level,
+    @Nullable List<Member> heirs) {
   private static final String FOLDER = "cluster/terms/";
   private static final int KEPT = 8;
 
   public Term(long number, Member controller, long pulseMillis, int level) {
-    this(number, controller, pulseMillis, 1, null, level);
+    this(number, controller, pulseMillis, 1, null, level, null);
   }
 
   /** Whether its level is too low for this release to run at. */
@@ -90,13 +93,13 @@ public record Term(
   public Term claim(Store store) throws IOException {
     store.create(
         name(),
-        VersionedJson.seal(new Term(number, controller, pulseMillis, pulses, store.url(), level)));
+        VersionedJson.seal(new Term(number, controller, pulseMillis, pulses, store.url(), level, heirs)));
     return current(store).orElseThrow();
   }
 
   /** Writes this term's pulse and returns the newest term. */
-  public Term pulse(Store store, long nowMillis, long count) throws IOException {
-    var pulsed = new Term(number, controller, nowMillis, count, store.url(), level);
+  public Term pulse(Store store, long nowMillis, long count, List<Member> others) throws IOException {
+    var pulsed = new Term(number, controller, nowMillis, count, store.url(), level, others);
     try {
       store.put(name(), ByteBuffer.wrap(VersionedJson.seal(pulsed)));
     } catch (StoreFull _) {

@@ -1,5 +1,6 @@
 package dev.reprise.protocol;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.store.MemoryStore;
@@ -11,8 +12,8 @@ class StoreProofTest {
   void aPulseThatLandsLateMakesNoCopyOfTheStore() throws IOException {
     var store = new MemoryStore();
     Term first = new Term(1, new Member("id", "host", 1, 1), 0, 6).claim(store);
-    Term later = first.pulse(store, 2, 3);
-    first.pulse(store, 1, 2);
+    Term later = first.pulse(store, 2, 3, List.of());
+    first.pulse(store, 1, 2, List.of());
 
     var proof = new StoreProof(store);
     for (int i = 0; i < 5; i++) {

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.protocol.ControlMessage.SlowNode;
 import dev.reprise.cluster.leader.Weight;
 import dev.reprise.protocol.ControlMessage.Demand;
 import dev.reprise.protocol.ControlMessage.Move;
@@ -111,7 +112,7 @@ final class Balancer {
     Double inherited = before == null ? null : shares.remove(before.address());
     shares.merge(leader.address(), inherited == null ? Weight.LEAST_LOAD : inherited, Double::sum);
     Ordered ordered = moves.get(pipeline);
-    weigh(pipeline, new Demand(shares, false));
+    weigh(pipeline, new Demand(shares, false, null, false, slowNodes(pipeline)));
     if (ordered != null) {
       moves.put(pipeline, ordered); // The new leader must still leave the old one's node out.
     }
@@ -135,6 +136,17 @@ final class Balancer {
   @Nullable String successor(String pipeline) {
     Demand demand = demands.get(pipeline);
     return demand == null ? null : demand.successor();
+  }
+
+  /** The nodes that the pipeline's leader last said it had left out, if any. */
+  @Nullable List<SlowNode> slowNodes(String pipeline) {
+    Demand demand = demands.get(pipeline);
+    return demand == null ? null : demand.slow();
+  }
+
+  boolean isTooSlow(String pipeline, Member node) {
+    Demand demand = demands.get(pipeline);
+    return demand != null && demand.leavesOut(node);
   }
 
   private boolean isMoving(String pipeline) {
@@ -208,7 +220,7 @@ final class Balancer {
         shares.stream()
             .filter(share -> !movedAt.containsKey(share.pipeline))
             .filter(share -> load(light) + share.load / light.cores() <= (1 - GAIN) * load(heavy))
-            .filter(share -> !runsOn(share.pipeline, light))
+            .filter(share -> !runsOn(share.pipeline, light) && !isTooSlow(share.pipeline, light))
             .toList();
     if (fitting.stream().mapToDouble(Share::load).sum() / heavy.cores() < GAIN * load(heavy)) {
       return null;

@@ -225,13 +225,14 @@ public final class ControlPlane {
     if (controller != null) {
       controller.tick();
     }
+    if (isStranded()) {
+      leaders.values().stream().filter(Leader::tasksRun).forEach(Leader::abandon);
+    }
     leaders.forEach((name, leader) -> guard(name, leader::tick));
     List<String> awaiting = workers.awaitingLeaders();
-    if (!awaiting.isEmpty()) {
-      election.inquire();
-      if (election.isVacant()) {
-        workers.leadersComing(awaiting);
-      }
+    election.inquire();
+    if (!awaiting.isEmpty() && election.isVacant()) {
+      workers.leadersComing(awaiting);
     }
     workers.tick();
     warmLists.tick();
@@ -239,6 +240,16 @@ public final class ControlPlane {
     errands.tick();
     context.errands.tick();
     dispatch();
+  }
+
+  /**
+   * Whether the rest of the cluster may have gone on without this node, and no fence can reach it.
+   * Its pipelines would commit nothing, but repeat the side effects of their next attempts.
+   */
+  private boolean isStranded() {
+    long limit = context.patience.millis(Workers.LEADER_SILENCE_MILLIS);
+    return context.storeSilentMillis() > limit
+        && (controller == null ? election.isAloneInMissingItFor(limit) : controller.isStranded());
   }
 
   private void termChanged(Term term) {

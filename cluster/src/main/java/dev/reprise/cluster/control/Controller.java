@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.protocol.ControlMessage.SlowNode;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.protocol.Context;
@@ -167,6 +168,10 @@ final class Controller {
     return ready() && !cutOffCheck.holds(context.now());
   }
 
+  boolean isStranded() {
+    return cutOffCheck.isStranded(nodes.size(), context.storeSilentMillis());
+  }
+
   /**
    * Whether a leader may have yet to take office. The next controller would replace it needlessly.
    */
@@ -276,6 +281,9 @@ final class Controller {
     }
     step();
     countQuiet();
+    if (context.storeSilentMillis() <= Context.SHORT_SILENCE_MILLIS) {
+      cutOffCheck.reachedTheStore(nodes.size());
+    }
     if (ready() && context.now() - balancedAt >= BALANCE_MILLIS) {
       balancedAt = context.now();
       wakeThoseDue();
@@ -336,7 +344,9 @@ final class Controller {
       admit(from, beat);
     }
     step();
-    context.env.send(from, orders(from, beat));
+    if (!isStranded()) {
+      context.env.send(from, orders(from, beat));
+    }
   }
 
   private void admit(Member member, Heartbeat beat) {
@@ -477,6 +487,7 @@ final class Controller {
               takingWork(),
               Comparator.comparing((Node node) -> move == null || !move.to().equals(node.member))
                   .thenComparing(node -> heir == null || !heir.equals(node.member.address()))
+                  .thenComparing(node -> balancer.isTooSlow(pipeline, node.member))
                   .thenComparingDouble(node -> balancer.load(node.member))
                   .thenComparingInt(node -> node.appointed.size()));
       balancer.appointed(
@@ -538,7 +549,7 @@ final class Controller {
         null,
         Map.of(),
         Map.of(),
-        advice(Set.of()),
+        advice(Set.of(), Set.of()),
         0,
         context.now() < storeFullUntil,
         context.now() < recordsWaitUntil,
@@ -566,7 +577,7 @@ final class Controller {
         });
     beat.resting().keySet().forEach(pipeline -> drop.put(pipeline, fence(pipeline)));
     Roster.Change news = ready() && rosters.newest().version() != has ? rosters.since(has) : null;
-    Advice advice = advice(node == null ? Set.of() : node.appointed.keySet());
+    Advice advice = advice(node == null ? Set.of() : node.appointed.keySet(), lead.keySet());
     return new Orders(
         term,
         news,
@@ -595,14 +606,16 @@ final class Controller {
                 || leader.arriving().contains(pipeline)));
   }
 
-  private Advice advice(Set<String> led) {
+  private Advice advice(Set<String> led, Set<String> newlyLed) {
     Map<String, Move> moves = new TreeMap<>();
     Map<String, List<String>> roomy = new TreeMap<>();
     for (String pipeline : led) {
       moves.compute(pipeline, (_, _) -> balancer.move(pipeline));
       roomy.compute(pipeline, (_, _) -> balancer.booked(pipeline));
     }
-    return new Advice(balancer.crowded(), balancer.busy(), moves, roomy);
+    Map<String, List<SlowNode>> slow = new TreeMap<>();
+    newlyLed.forEach(pipeline -> slow.compute(pipeline, (_, _) -> balancer.slowNodes(pipeline)));
+    return new Advice(balancer.crowded(), balancer.busy(), moves, roomy, slow);
   }
 
   /** Finds the pipelines that nobody leads, such as all of them after the cluster was down. */

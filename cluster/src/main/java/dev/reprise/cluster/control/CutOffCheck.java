@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.protocol.Context;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.protocol.Member;
@@ -15,6 +16,7 @@ final class CutOffCheck {
   private final Map<Member, Long> departedAt = new LinkedHashMap<>();
   private boolean outnumbered;
   private long mendingUntil;
+  private int membersAtTheStore;
 
   void departed(Member member, long now) {
     departedAt.put(member, now);
@@ -32,6 +34,16 @@ final class CutOffCheck {
   void count(int members, long quiet, long now) {
     departedAt.values().removeIf(time -> now - time > SILENCE_MILLIS);
     outnumbered = 2 * (quiet + departedAt.size()) > members + departedAt.size();
+  }
+
+  /** Takes the count of the members, at a time when the store would show a later term. */
+  void reachedTheStore(int members) {
+    membersAtTheStore = members;
+  }
+
+  /** Whether it has lost the store and half of the nodes. It then assures the rest of nothing. */
+  boolean isStranded(int members, long storeSilentMillis) {
+    return storeSilentMillis > Context.STORE_SILENCE_MILLIS && 2 * members <= membersAtTheStore;
   }
 
   /** As of the last {@link #count}. */

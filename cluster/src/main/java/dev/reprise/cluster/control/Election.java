@@ -108,6 +108,11 @@ final class Election {
         && (context.storeSilentMillis() <= SILENCE_MILLIS || mostHaveLatelyAgreed());
   }
 
+  /** Whether it has not heard the controller for that long, and most electors may have. */
+  boolean isAloneInMissingItFor(long millis) {
+    return lost() && silentMillis() > millis && !mostHaveLatelyAgreed();
+  }
+
   private boolean mostHaveLatelyAgreed() {
     agreedAt.values().removeIf(time -> context.now() - time > SILENCE_MILLIS);
     return 2 * agreedAt.size() > electors().size() + 1;
@@ -255,7 +260,7 @@ final class Election {
     }
   }
 
-  /** Finds out for {@link #isVacant} what the electors think, though this node may not be one. */
+  /** Finds out what the electors think, though this node may not be one. */
   void inquire() {
     if (context.now() - canvassedAt >= BEAT_MILLIS
         && context.storeSilentMillis() > SILENCE_MILLIS) {
@@ -306,8 +311,9 @@ final class Election {
     long wall = context.env.wallMillis();
     long begunAt = context.now();
     long count = ++pulses;
+    List<Member> heirs = electors();
     poll(
-        () -> Optional.of(known.pulse(store, wall, count)),
+        () -> Optional.of(known.pulse(store, wall, count, heirs)),
         found -> {
           pulseTriedAt = Math.max(pulseTriedAt, begunAt);
           if (found

@@ -37,7 +37,7 @@ final class Workers {
   /** Longer than the leader waits, so that the leader's own verdict on a dead node comes first. */
   private static final long LINK_SILENCE_MILLIS = SILENCE_MILLIS + 2 * BEAT_MILLIS;
 
-  private static final long LEADER_SILENCE_MILLIS = 3 * SILENCE_MILLIS;
+  static final long LEADER_SILENCE_MILLIS = 3 * SILENCE_MILLIS;
 
   /** A deployment or checkpoint that takes longer is a reason to check this node's health. */
   private static final long LATE_MILLIS = 2_000;

@@ -162,7 +162,8 @@ final class Attempt {
       Runnable wake) {
     this.baton = baton;
     boolean fresh = baton.handovers() == 0;
-    cautiousEpochs = fresh && baton.terms().cautious() ? Caution.EPOCHS : 0;
+    long committed = history.lastEpoch() + 1 - baton.terms().firstEpoch();
+    cautiousEpochs = baton.terms().cautious() ? (int) Math.max(0, Caution.EPOCHS - committed) : 0;
     this.age = age;
     timer = new BarrierTimer(context, history, age, wake);
     this.captures = captures;
@@ -181,7 +182,10 @@ final class Attempt {
     checkpoints = new Checkpoints(version, members);
     shedding.retain(members);
     Set<String> capture = fresh ? toRecord(openEpoch) : Set.of();
-    renamed = renamedFiles(fresh ? history.snapshots() : List.of());
+    renamed =
+        fresh
+            ? new RenamedFiles(followed(), history.snapshots())
+            : RenamedFiles.after(followed(), history.snapshots());
     level = baton.terms().level();
     clock = new RunningClock(baton.terms().stoppedMillis());
     freezes =
@@ -209,9 +213,8 @@ final class Attempt {
     }
   }
 
-  /** A later leader does not know which files the attempt began with, and so checks them all. */
-  private RenamedFiles renamedFiles(List<TaskSnapshot> first) {
-    return new RenamedFiles(FolderUrl.followed(version.submission().inputs()), first);
+  private Set<String> followed() {
+    return FolderUrl.followed(version.submission().inputs());
   }
 
   long number() {
@@ -266,8 +269,9 @@ final class Attempt {
   /** Whether another leader could carry it on, once this one's node has no tasks. */
   boolean canHandOver(History history) {
     return canMove()
-        && cautiousEpochs == 0
-        && renamedFiles(List.of()).problem(history.snapshots()) == null;
+        && (Gate.WHOLE_HANDOVERS.isOpenAt(context.level.get())
+            || (cautiousEpochs == 0
+                && new RenamedFiles(followed(), List.of()).problem(history.snapshots()) == null));
   }
 
   /** Whether, between two barriers, it is ready for another leader. */

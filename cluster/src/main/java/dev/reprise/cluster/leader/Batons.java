@@ -25,24 +25,7 @@ final class Batons {
     Map<String, Integer> seats = new TreeMap<>();
     seating.nodes().forEach(node -> seats.put(node.id(), seats.size()));
     var terms = new Baton.Terms(history.lastEpoch() + 1, level, stopped, cautious);
-    return new Baton(terms, 0, wall, wall, seats, seats.size(), 0, null);
-  }
-
-  /** Adds what only this node knows: that it has left itself out for being slow. */
-  static Baton toLeave(Context context, String pipeline, Baton baton) {
-    return Gate.SLOW_LEADERS.isOpenAt(context.level.get())
-            && context.placement.isLeftOut(pipeline, context.self, context.now())
-        ? baton.fromSlow(context.self.id())
-        : baton;
-  }
-
-  /** Keeps a leader that left for being slow out of the pipeline, as it would have itself. */
-  static void heed(Context context, String pipeline, Baton baton) {
-    for (Member node : context.roster().members()) {
-      if (node.id().equals(baton.slowLeader()) && !baton.seats().containsKey(node.id())) {
-        context.placement.leaveOut(pipeline, node, null, baton.seats().size() + 1, context.now());
-      }
-    }
+    return new Baton(terms, 0, wall, wall, seats, seats.size(), 0);
   }
 
   /** Where an attempt that has been handed over runs. Null if none has, or it has lost a node. */

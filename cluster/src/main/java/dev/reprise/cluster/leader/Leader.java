@@ -294,17 +294,16 @@ public final class Leader {
     if (now.state() != History.State.ABSENT) {
       guard.step(now);
     }
-    publisher.step(now, attempt != null && attempt.sendsBarriers());
+    boolean moreComes = attempt != null && attempt.sendsBarriers();
+    publisher.step(
+        now, moreComes, !moreComes && movePolicy.leaderLeaves() && !context.shuttingDown());
     if (now.state() != History.State.ABSENT) {
       age.observe(now, publisher, backlog.status(now));
     }
     if (attempt != null) {
       stepAttempt(attempt, now);
       if (now.baton() != null && tasksRun()) {
-        // A leader with no tasks would be one more node whose loss restarts the pipeline.
-        String successor = now.nodes().getFirst();
-        handedOver =
-            new ControlMessage.Demand(movePolicy.demand().loads(), false, successor, false);
+        handedOver = movePolicy.lastDemand(now);
         attempt = null; // Its tasks must not be stopped.
         handOver();
         return;
@@ -331,7 +330,13 @@ public final class Leader {
     context.resigned.run();
   }
 
-  private boolean tasksRun() {
+  /** Stops, since another node may be leading the pipeline by now. */
+  public void abandon() {
+    LOG.warn("Stopping {}: this node hears neither the cluster nor the store", pipeline);
+    stop();
+  }
+
+  public boolean tasksRun() {
     return attempt != null && attempt.phase() != Phase.OVER;
   }
 
@@ -342,6 +347,7 @@ public final class Leader {
 
   private boolean isDonePublishing(History now) {
     return now.published() == now.lastEpoch()
+        || (publisher.leavesTheRest() && !publisher.isAheadOf(now))
         || publisher.problem() != null
         || publisher.delay() != null;
   }
@@ -423,7 +429,6 @@ public final class Leader {
     if (tried != null && now.baton() == null) {
       takeover = null;
       if (now.fence().equals(fence) && now.attempt() == tried.attempt) {
-        Batons.heed(context, pipeline, tried.baton);
         lead(now, tried.seating, tried.baton);
       }
     }
@@ -535,7 +540,7 @@ public final class Leader {
   private void proposeHandover(ChangeDraft draft) {
     Baton baton = attempt == null ? null : attempt.baton();
     if (baton != null && isDonePublishing(draft.history())) {
-      draft.add(new Entry.HandedOver(Batons.toLeave(context, pipeline, baton)));
+      draft.add(new Entry.HandedOver(baton));
     }
   }
 
@@ -596,7 +601,8 @@ public final class Leader {
         || !restarts.due()
         || !restarts.mayReportIn(draft)
         || movePolicy.leaderLeaves()
-        || publisher.holdsAttemptsBack(next)) {
+        || publisher.holdsAttemptsBack(next)
+        || !movePolicy.hasNodes(next)) {
       return null;
     }
     Seating seating = movePolicy.choose(next);

@@ -87,6 +87,9 @@ final class MovePolicy {
   /** Whether the reason is one that no move of tasks within the attempt can meet. */
   private boolean restartNeeded;
 
+  /** Whether this node has been too slow to run tasks as well as lead them. */
+  private boolean leaderWasSlow;
+
   private @Nullable Reason reason;
   private Request.@Nullable Upgrade upgrade;
   private long upgradeAskedAt;
@@ -99,8 +102,7 @@ final class MovePolicy {
     this.context = context;
     this.pipeline = pipeline;
     leaderFitAt = context.now();
-    // The controller knows of no such ban, and would only appoint this idle node again.
-    context.placement.takeBack(pipeline, context.self);
+    context.placement.inherit(pipeline, context.now());
     weight = new Weight(context);
     seater = new Seater(context, pipeline);
     scale = new ScalePolicy(context);
@@ -109,12 +111,25 @@ final class MovePolicy {
   }
 
   Demand demand() {
-    return weight.demand(successor, reason != null);
+    List<ControlMessage.SlowNode> slow = context.placement.slowNodes(pipeline, context.now());
+    return weight.demand(successor, reason != null, slow.isEmpty() ? null : slow);
+  }
+
+  /** As {@link #demand}, once its attempt has been handed over. */
+  Demand lastDemand(History history) {
+    Demand last = demand();
+    // A leader with no tasks would be one more node whose loss restarts the pipeline.
+    return new Demand(last.loads(), false, history.nodes().getFirst(), false, last.slow());
   }
 
   /** Whether another node should lead the pipeline. */
   boolean leaderLeaves() {
-    return context.placement.reasonToLeave(pipeline, context.self, context.now()) != null;
+    return context.placement.leaderLeaves(pipeline, context.now());
+  }
+
+  /** Whether any node may have its tasks. */
+  boolean hasNodes(History history) {
+    return seater.anyFit(history);
   }
 
   /** Whether this node has been sick for too long to wait for a tidy handover. Ask at each tick. */
@@ -350,7 +365,9 @@ final class MovePolicy {
     long now = context.now();
     List<Member> nodes = attempt.members();
     Reason toLeave = null;
-    for (Member node : Stream.concat(nodes.stream(), Stream.of(context.self)).toList()) {
+    leaderWasSlow |= context.placement.isLeftOut(pipeline, context.self, now);
+    Stream<Member> leader = Stream.of(context.self).filter(_ -> leaderLeaves());
+    for (Member node : Stream.concat(nodes.stream(), leader).toList()) {
       String why = context.placement.reasonToLeave(pipeline, node, now);
       if (why != null && (context.roster().sickness(node) != null || attempt.isStopping(node))) {
         return new Reason(why, Haste.AT_ONCE, Way.INHERITED);
@@ -368,7 +385,7 @@ final class MovePolicy {
     } else if (!attempt.canMove()
         && context.placement.couldSpread(pipeline, weight.width(plan), nodes.size(), now)) {
       return new Reason("more nodes became available", Haste.LEISURELY, Way.BEST);
-    } else if (weight.isMeasured() && !nodes.contains(context.self)) {
+    } else if (weight.isMeasured() && !nodes.contains(context.self) && !leaderWasSlow) {
       return new Reason("its leader's node had none of its tasks", Haste.LEISURELY, Way.BEST);
     }
     return null;
@@ -383,7 +400,11 @@ final class MovePolicy {
       if (!restartNeeded && attempt.canMove()) {
         Preparation.Target target = preparation.target();
         if (target != null) {
-          attempt.move(target.seating(), due.why, atOnce);
+          Seating next = target.seating();
+          attempt.move(
+              due.way == Way.INHERITED ? steps.evenedOut(attempt.seating(), next, heirs) : next,
+              due.why,
+              atOnce);
         }
         return;
       }

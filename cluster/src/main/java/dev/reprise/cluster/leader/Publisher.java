@@ -58,6 +58,7 @@ final class Publisher {
   private long published = -1;
   private Deliveries deliveries = History.EMPTY.deliveries();
   private long movedAt;
+  private boolean leavesOne;
 
   /** What the pipeline's timeline was when {@link #deliveries} was read. */
   private String timeline = Pedigree.FIRST_TIMELINE;
@@ -242,8 +243,18 @@ final class Publisher {
         .orElse(null);
   }
 
-  /** {@code moreComes} says whether tasks run, so that a sink may wait for further epochs. */
-  void step(History history, boolean moreComes) {
+  /** Whether it has stopped between two calls, with an output left for the next leader. */
+  boolean leavesTheRest() {
+    return leavesOne && outputs.values().stream().allMatch(OutputPublisher::idle);
+  }
+
+  /**
+   * @param moreComes whether tasks run, so that a sink may wait for further epochs
+   * @param leaving whether commits wait for the next leader, and so must not for an output that is
+   *     catching up
+   */
+  void step(History history, boolean moreComes, boolean leaving) {
+    leavesOne = false;
     adopt(history);
     if (history.state() == History.State.ABSENT || !guard.allows(history)) {
       movedAt = context.now();
@@ -265,7 +276,12 @@ final class Publisher {
       if (lastEpoch != history.lastEpoch()) {
         positionsAtCommit.put(name, position(name));
       }
-      stepOutput(history, outputs.computeIfAbsent(name, opener), moreComes);
+      OutputPublisher each = outputs.computeIfAbsent(name, opener);
+      if (leaving && !each.takesBatches() && lag(history, each) > EPOCHS_IN_FLIGHT) {
+        leavesOne = true;
+      } else {
+        stepOutput(history, each, moreComes);
+      }
     }
     lastEpoch = history.lastEpoch();
     if (published == history.lastEpoch()

@@ -80,8 +80,7 @@ final class RollCall {
         openedMillis,
         numbers,
         nextSeat,
-        roll.version(),
-        null);
+        roll.version());
   }
 
   Roll roll() {

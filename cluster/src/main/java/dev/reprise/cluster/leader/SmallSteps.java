@@ -113,6 +113,7 @@ final class SmallSteps {
   private final Map<Member, Double> sinceTaking = new HashMap<>();
 
   private @Nullable Seating seating;
+  private @Nullable Workload expected;
   private @Nullable Move proposed;
   private double doubt;
 
@@ -141,6 +142,7 @@ final class SmallSteps {
       double commitSeconds,
       double seconds) {
     Workload expected = outlook.expected(work);
+    this.expected = expected;
     if (!work.seating().equals(seating)) {
       noteMove(work.seating());
       return null; // The last second's readings are from before the move.
@@ -183,6 +185,23 @@ final class SmallSteps {
     }
     proposed = due ? move(work.seating(), steps, homes) : null;
     return proposed;
+  }
+
+  /**
+   * Adds to a move that gives a node's tasks to their heirs. In a backlog, an heir that would then
+   * set the pace hands on what it can at the same barrier, which costs no second stall.
+   */
+  Seating evenedOut(Seating from, Seating inherited, Homes homes) {
+    Workload work = expected;
+    if (work == null || !work.seating().equals(from) || backlogged <= 0.5) {
+      return inherited;
+    }
+    var forecast = new LoadForecast(work, inherited.nodes(), WEIGHT_OF_WAITING * backlogged);
+    List<Member> owners = inherited.nodeOfTask();
+    work.plan().tasks().forEach(task -> forecast.move(task, owners.get(task.id())));
+    var round = new Round(work.plan(), forecast, inherited.nodes(), homes);
+    Move move = move(inherited, round.without(Price.COLD).takeAll(), homes);
+    return move == null ? inherited : move.seating;
   }
 
   private void noteMove(Seating next) {
@@ -304,7 +323,11 @@ final class SmallSteps {
 
     /** Leaves the keyed tasks where they are. */
     Round ofSources() {
-      prices.values().removeIf(price -> price != Price.SOURCE);
+      return without(Price.WARM).without(Price.COLD);
+    }
+
+    Round without(Price dear) {
+      prices.values().removeIf(price -> price == dear);
       return this;
     }
 

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.protocol.ControlMessage.SlowNode;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Demand;
 import dev.reprise.protocol.Member;
@@ -53,8 +54,8 @@ public final class Weight {
     loads = Map.of(context.self.address(), LEAST_LOAD);
   }
 
-  Demand demand(@Nullable String successor, boolean moving) {
-    return new Demand(loads, isMeasured() && steady, successor, moving);
+  Demand demand(@Nullable String successor, boolean moving, @Nullable List<SlowNode> slow) {
+    return new Demand(loads, isMeasured() && steady, successor, moving, slow);
   }
 
   /** A new leader keeps a pipeline on one node if it finds it so. */

@@ -200,7 +200,7 @@ final class FluidCluster implements SmallSteps.Homes {
           if (remedy instanceof SmallSteps.Leave leave) {
             returns.put(now + Math.max(30_000, Ban.untilTrialMillis(team.size())), leave.slow());
             team.remove(leave.slow());
-            moving = new Dealing(plan, team, seats).inherited();
+            moving = steps.evenedOut(seating, new Dealing(plan, team, seats).inherited(), this);
           }
           if (moving != null) {
             moveAt = now + commitMillis;

@@ -126,6 +126,23 @@ class SmallStepsTest {
     assertThat(cluster.seating.nodes()).doesNotContain(slow);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void heirsThatAreSlowTooHandTasksOnInTheSameMove(long seed) {
+    FluidCluster cluster = cluster(seed, 32, 64, 2);
+    cluster.commitMillis = 4_000;
+    Member slow = cluster.team.getLast();
+    cluster.slow(slow, 0.25);
+    cluster.plan.tasks("accounts").stream()
+        .filter(task -> slow.address().equals(cluster.seats.owner(task)))
+        .forEach(task -> cluster.slow(cluster.heir(task), 0.8));
+
+    cluster.run(60);
+
+    assertThat(cluster.moves).isOne();
+    assertThat(cluster.handled / 60).isGreaterThan(0.52);
+  }
+
   /** The task has a hot key, or else a key whose few events are dear. */
   @ParameterizedTest
   @CsvSource({"8,32,true", "8,32,false", "4,4,true", "4,4,false", "3,6,false", "2,2,false"})

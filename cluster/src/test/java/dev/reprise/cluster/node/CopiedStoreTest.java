@@ -87,7 +87,7 @@ class CopiedStoreTest {
     var stalled = new ServerSocket(0, 1, loopback);
     try (Store store = Stores.open(dir.resolve("store").toString())) {
       var old = new Member("old", loopback.getHostAddress(), stalled.getLocalPort(), 1);
-      var term = new Term(1, old, System.currentTimeMillis() - 60_000, pulses, null, 0);
+      var term = new Term(1, old, System.currentTimeMillis() - 60_000, pulses, null, 0, null);
       store.create(term.name(), VersionedJson.seal(term));
 
       var starting = new FutureTask<>(() -> start(store));

@@ -1,5 +1,11 @@
 package dev.reprise.cluster.node;
 
+import java.util.concurrent.Callable;
+import dev.reprise.store.Store;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -124,6 +130,43 @@ class NodeTest {
           "cluster/terms/" + Layout.number(last.number()),
           ByteBuffer.wrap(VersionedJson.seal(fresh)));
       assertThatThrownBy(cluster.client::nodes).isInstanceOf(NoCluster.class);
+    }
+  }
+
+  @Test
+  void aClientAsksTheNodesThatAnOldPulseNamesBeforeItGivesUp() throws Exception {
+    try (var cluster = new TestCluster(dir, 2)) {
+      TestCluster.eventually(() -> {
+        List<Member> heirs = Term.current(cluster.store).orElseThrow().heirs();
+        return heirs != null && heirs.size() == 1;
+      });
+      Term live = Term.current(cluster.store).orElseThrow();
+      var dead = new Member("dead", live.controller().host(), live.controller().port(), 1);
+      var old = new Term(live.number(), dead, 1, 1, live.storeUrl(), live.level(), live.heirs());
+      // The first reads show a controller that died while the store was away.
+      var staleReads = new AtomicInteger(12);
+      InvocationHandler stale =
+          (_, method, arguments) ->
+              method.getName().equals("read")
+                      && arguments[0].equals(old.name())
+                      && staleReads.getAndDecrement() > 0
+                  ? VersionedJson.seal(old)
+                  : unwrapped(() -> method.invoke(cluster.store, arguments));
+      Class<?>[] types = {Store.class};
+      var store = (Store) Proxy.newProxyInstance(getClass().getClassLoader(), types, stale);
+
+      try (var client = ClusterClient.connect(store)) {
+        assertThat(client.nodes()).hasSize(2);
+      }
+      assertThat(staleReads).hasValueLessThan(0);
+    }
+  }
+
+  private static Object unwrapped(Callable<Object> call) throws Throwable {
+    try {
+      return call.call();
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
     }
   }
 

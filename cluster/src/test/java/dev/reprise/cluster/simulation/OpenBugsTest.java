@@ -1,9 +1,9 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.protocol.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.fixtures.KnownBug;
-import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,11 +13,6 @@ class OpenBugsTest {
   private final Rig rig = new Rig(1, 4);
   private final World world = rig.world;
 
-  private void drain(SimulatedNode node) {
-    world.call(new Request.Drain(node.member.address(), false));
-    rig.time.run(20_000);
-  }
-
   private static List<Epoch> gaps(Ledger ledger) {
     return ledger.history().epochs().stream()
         .filter(it -> it.status() == Epoch.Status.GAP)
@@ -25,25 +20,14 @@ class OpenBugsTest {
   }
 
   @Test
-  void drainingALeaderJustAfterSlowRecordsRestartsItsPipeline() {
-    world.recordsTurnSlow = true;
-    Ledger ledger = rig.start("p", 3);
-    long attempt = ledger.history().attempt();
-    world.recordsTurnSlow = false;
-
-    drain(rig.leader("p"));
-
-    KnownBug.breaks(() -> assertThat(ledger.history().attempt()).isEqualTo(attempt));
-  }
-
-  @Test
-  void aLeaderThatIsCutOffWithAllItsTasksRunsThemOn() {
-    drain(rig.controller());
+  void mostOfTheNodesRunTheirTasksOnWhenTheyAreCutOffTogether() {
+    SimulatedNode controller = rig.controller();
+    world.call(new Request.Drain(controller.member.address(), false));
     Ledger ledger = rig.start("p", 1);
-    SimulatedNode leader = rig.leader("p");
-    ModelTasks orphans = leader.tasks;
+    world.call(new Request.Drain(controller.member.address(), true));
+    ModelTasks orphans = rig.leader("p").tasks;
 
-    rig.isolate(List.of(leader));
+    rig.isolate(rig.except(controller));
     rig.timeToResume(ledger);
     rig.time.run(60_000);
 

@@ -81,6 +81,27 @@ class SeparateOutputsTest {
   }
 
   @Test
+  void norDoesOneThatCatchesUpWhileTheLeaderIsDrained() {
+    Ledger ledger = start(rig.world.side.url, 1_000);
+    rig.world.side.down = true;
+    rig.time.run(200_000);
+    rig.world.side.stallMillis = (_, _) -> 30;
+    rig.world.side.down = false;
+    rig.timeUntil(() -> ledger.history().published("side") > 10);
+    SimulatedNode old = rig.leader("p");
+
+    rig.world.ask(new Request.Drain(old.member.address(), false), _ -> {});
+
+    staysFresh(ledger, 20, 4_000);
+    assertThat(rig.status("p").freshness().lagging()).containsOnlyKeys("side");
+    assertThat(rig.leader("p")).isNotEqualTo(old);
+    assertThat(ledger.history().attempt()).isOne();
+    rig.timeUntil(() -> ledger.history().published() > ledger.history().lastEpoch() - 3);
+    rig.status(new Request.Cancel("p"));
+    ledger.closed();
+  }
+
+  @Test
   @Tag("slow")
   void afterHalfAnHourThePipelineWaitsForIt() {
     Ledger ledger = start(rig.world.side.url, 10_000);

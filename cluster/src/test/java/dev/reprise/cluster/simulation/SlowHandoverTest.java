@@ -156,6 +156,69 @@ class SlowHandoverTest {
     assertThat(rig.timeUntil(orphans::isClosed)).isLessThan(20_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2, false, false",
+    "4, false, false",
+    "2, true, true",
+    "4, true, true",
+    "5, false, true"
+  })
+  void aLeaderThatIsCutOffWithAllItsTasksStopsThem(
+      int nodes, boolean controls, boolean withTheController) {
+    var rig = new Rig(1, nodes);
+    SimulatedNode controller = rig.controller();
+    List<SimulatedNode> spared = controls ? rig.except(controller) : List.of(controller);
+    spared.forEach(it -> rig.world.call(new Request.Drain(it.member.address(), false)));
+    Ledger ledger = rig.start("p", 1);
+    spared.forEach(it -> rig.world.call(new Request.Drain(it.member.address(), true)));
+    rig.time.run(5_000);
+    SimulatedNode leader = rig.leader("p");
+    ModelTasks orphans = leader.tasks;
+    List<SimulatedNode> few =
+        withTheController && !controls ? List.of(leader, controller) : List.of(leader);
+
+    rig.isolate(few);
+
+    assertThat(rig.timeUntil(orphans::isClosed)).isLessThan(few.size() > 1 ? 25_000 : 15_000);
+    assertGoesOn(rig, ledger, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 12})
+  void tasksRunOnIfTheControllerDiesWhileTheStoreIsAwayFromAll(int nodes) {
+    var rig = new Rig(1, nodes);
+    SimulatedNode controller = rig.controller();
+    rig.world.call(new Request.Drain(controller.member.address(), false));
+    Ledger ledger = rig.start("p", 2);
+
+    rig.world.shared.hangs = true;
+    rig.world.kill(controller, false);
+    rig.time.run(STALL_MILLIS);
+    rig.world.shared.hangs = false;
+
+    assertGoesOn(rig, ledger, 1);
+  }
+
+  @Test
+  void aLeaderIsDrainedWithNoRestartJustAfterSlowRecordsAndTheNextIsAsCautious() {
+    var rig = new Rig(1, 4);
+    rig.world.recordsTurnSlow = true;
+    Ledger ledger = rig.start("p", 3);
+    long attempt = ledger.history().attempt();
+    rig.world.recordsTurnSlow = false;
+
+    handOver(rig, ledger);
+    assertGoesOn(rig, ledger, attempt);
+
+    long epoch = ledger.history().lastEpoch();
+    assertThat(rig.timeUntil(() -> ledger.history().lastEpoch() == epoch + 10)).isLessThan(12_000);
+    rig.time.run(40_000);
+    long later = ledger.history().lastEpoch();
+    assertThat(rig.timeUntil(() -> ledger.history().lastEpoch() == later + 10))
+        .isGreaterThan(8 * Rig.EPOCH_MILLIS);
+  }
+
   @Test
   void tasksOnANodeThatIsNoElectorWaitForAnElectionToo() {
     var rig = new Rig(1, 7);

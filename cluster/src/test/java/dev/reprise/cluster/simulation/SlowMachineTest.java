@@ -1,5 +1,7 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.protocol.Request;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.store.manifest.Retention;
@@ -95,7 +97,7 @@ class SlowMachineTest {
   }
 
   @Test
-  void aLeaderThatLeavesForBeingSlowStaysOutUnderTheNext() {
+  void aLeaderWhoseTasksLeaveForBeingSlowGetsNoneBackAtOnce() {
     start(4, 8, 9);
     SimulatedNode slow = rig.leader("p");
     slow.speed = 0.05;
@@ -103,6 +105,42 @@ class SlowMachineTest {
 
     assertThat(rig.timeUntil(() -> runsOn(slow))).isBetween(25_000L, 60_000L);
     assertThat(ledger.history().attempt()).isOne();
+  }
+
+  /** With fewer tasks than nodes, a spare takes the leader's. */
+  @ParameterizedTest
+  @CsvSource({"16,32", "20,16"})
+  void aNodeThatIsSlowBecauseItLeadsGoesOnLeading(int nodes, int parallelism) {
+    start(nodes, parallelism, 20);
+    SimulatedNode first = rig.leader("p");
+
+    for (int second = 0; second < 120; second++) {
+      rig.world.nodes.forEach(node -> node.speed = node.equals(first) ? 0.3 : 1);
+      rig.time.run(1_000);
+    }
+
+    assertThat(rig.leader("p")).isEqualTo(first);
+    assertThat(input.peak()).isGreaterThan(10);
+    assertThat(ledger.history().attempt()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSlowNodeStaysOutUnderTheNextLeader(boolean drained) {
+    start(16, 32, 20);
+    rig.world.call(new Request.Drain(rig.controller().member.address(), false));
+    rig.time.run(20_000);
+    SimulatedNode slow = worker();
+    slow.speed = 0.05;
+    rig.timeUntil(() -> !runsOn(slow));
+
+    if (drained) {
+      rig.world.call(new Request.Drain(rig.leader("p").member.address(), false));
+    } else {
+      rig.world.kill(rig.leader("p"), false);
+    }
+
+    assertThat(rig.timeUntil(() -> runsOn(slow))).isBetween(50_000L, 90_000L);
   }
 
   @Test

@@ -254,7 +254,7 @@ final class World {
     var ports = List.of(new Plan.Port(true, "out"), new Plan.Port(false, "count"));
     var plan =
         new Plan(
-            8,
+            Math.max(8, parallelism),
             List.of(
                 new Plan.Operator(
                     "read",

@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.source.FolderListing.Entry;
@@ -29,6 +30,8 @@ public final class RenamedFiles {
 
   private record Read(int task, String name, FileTraits traits) {}
 
+  private record Twins(String input, Read earlier, Read later) {}
+
   private final Set<String> inputs;
 
   /** Every task knows these files from the start, and judges their names by itself. */
@@ -43,11 +46,34 @@ public final class RenamedFiles {
             .flatMap(RenamedFiles::files)
             .filter(file -> !isObject(file.traits))
             .map(file -> file.traits.id())
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /**
+   * For a later leader of an attempt, which does not know the files that it began with. Those that
+   * seem to be one in an epoch that has passed the check were among them.
+   */
+  public static RenamedFiles after(Set<String> inputs, List<TaskSnapshot> committed) {
+    var check = new RenamedFiles(inputs, List.of());
+    check.twins(committed).stream()
+        .map(twins -> twins.later.traits)
+        .filter(traits -> !isObject(traits))
+        .forEach(traits -> check.known.add(traits.id()));
+    return check;
   }
 
   /** Why an epoch with these snapshots must not be committed, or null. */
   public @Nullable String problem(List<TaskSnapshot> snapshots) {
+    return twins(snapshots).stream()
+        .findFirst()
+        .map(it ->
+            "%s and %s of input '%s' seem to be one file that was renamed, and were both read, so the epoch is not committed. A file that is being written needs a name that starts with '.' or '_'"
+                .formatted(it.earlier.name, it.later.name, it.input))
+        .orElse(null);
+  }
+
+  private List<Twins> twins(List<TaskSnapshot> snapshots) {
+    List<Twins> found = new ArrayList<>();
     Map<List<Object>, List<Read>> equal = new HashMap<>();
     for (TaskSnapshot task : snapshots) {
       for (Read file : inputs.contains(task.operator()) ? files(task).toList() : List.<Read>of()) {
@@ -59,16 +85,14 @@ public final class RenamedFiles {
         List<Read> others =
             equal.computeIfAbsent(
                 List.of(task.operator(), key, traits.starts().getFirst()), _ -> new ArrayList<>(1));
-        for (Read other : others) {
-          if (areOne(file, other)) {
-            return "%s and %s of input '%s' seem to be one file that was renamed, and were both read, so the epoch is not committed. A file that is being written needs a name that starts with '.' or '_'"
-                .formatted(other.name, file.name, task.operator());
-          }
-        }
+        others.stream()
+            .filter(other -> areOne(file, other))
+            .findFirst()
+            .ifPresent(other -> found.add(new Twins(task.operator(), other, file)));
         others.add(file);
       }
     }
-    return null;
+    return found;
   }
 
   private static boolean areOne(Read one, Read other) {

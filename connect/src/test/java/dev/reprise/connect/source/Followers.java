@@ -134,6 +134,9 @@ final class Followers implements AutoCloseable {
     }
     committedAttempt = attempt;
     epoch++;
+    if (moves != null && epoch % 3 == 0) {
+      renamed = RenamedFiles.after(Set.of("in"), snapshots); // As when its leader hands over.
+    }
     for (int index = 0; moves != null && index < tasks.size(); index++) {
       if (moves.nextInt(3) == 0) {
         move(index);

@@ -107,7 +107,9 @@ public final class Sampler {
 
   private Sampled sample(Plan.Task task) {
     try (var verifier = Verifier.ofStored(capture, task, code, scratch)) {
-      verifier.play(new StoredTape(capture, task, true), EVENTS_A_TASK);
+      StoredTape tape = StoredTape.withFewConsumers(capture, task);
+      verifier.trusting(outputs -> outputs.stream().filter(it -> !tape.reads(it.route())).toList());
+      verifier.play(tape, EVENTS_A_TASK);
       Divergence found = verifier.divergence();
       if (found != null && EarlierCopies.wereMade(new StepReader(capture, task).opening(), code)) {
         throw new CannotVerify(EarlierCopies.REASON);

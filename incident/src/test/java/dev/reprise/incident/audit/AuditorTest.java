@@ -1,5 +1,9 @@
 package dev.reprise.incident.audit;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +68,34 @@ class AuditorTest {
           .filteredOn(verdict -> verdict.verdict() != Outcome.IDENTICAL)
           .extracting(verdict -> verdict.divergence().task() + verdict.divergence().event())
           .containsExactly("branches[0]0");
+    }
+  }
+
+  /** Its heap is small, and holds several blocks of each log that it reads. */
+  @Test
+  void aSampleOfAWidePipelineReadsFewOfItsLogs() throws Exception {
+    try (var run = new Recording(dir, 6).start(32, Recording.ALL)) {
+      run.feed(400, 50).commit().stop();
+      var reads = new AtomicInteger();
+      InvocationHandler counting =
+          (_, method, arguments) -> {
+            if (method.getName().equals("read") && arguments[0].toString().contains("LOG")) {
+              reads.incrementAndGet();
+            }
+            try {
+              return method.invoke(run.store, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          };
+      Class<?>[] types = {Store.class};
+      var store = (Store) Proxy.newProxyInstance(getClass().getClassLoader(), types, counting);
+      List<Sampler.Sampled> samples = new ArrayList<>();
+
+      Sampler.sample(store, Recording.NAME, 1, samples::add);
+
+      assertThat(samples).isNotEmpty().allMatch(it -> it.events() > 0 && it.divergence() == null);
+      assertThat(reads).hasValueBetween(1, 50);
     }
   }
 

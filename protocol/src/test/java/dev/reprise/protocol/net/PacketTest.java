@@ -1,5 +1,6 @@
 package dev.reprise.protocol.net;
 
+import dev.reprise.protocol.Ban;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -160,7 +161,7 @@ class PacketTest {
                     true,
                     List.of("h:5"),
                     Map.of("p", new ControlMessage.Move("h:6", members.getFirst())),
-                    Map.of("q", List.of("h:5"))),
+                    Map.of("q", List.of("h:5")), Map.of("p", List.of(new ControlMessage.SlowNode(new Member("a", "h", 1, 2), null, new Ban(-5, 2))))),
                 1,
                 false,
                 false,

@@ -1,5 +1,9 @@
 package dev.reprise.replay.stored;
 
+import static java.util.stream.Collectors.toCollection;
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import java.util.Collections;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.StoredLog;
@@ -24,6 +28,8 @@ public final class StoredTape implements Tape {
   /** Shared by the consumers' logs, which are all read at once. */
   private static final int READS_AHEAD = 32;
 
+  private static final int FEW = 8;
+
   private final Capture capture;
   private final Plan.Task task;
   private final StepReader steps;
@@ -39,6 +45,19 @@ public final class StoredTape implements Tape {
    * @param readConsumers false leaves out the routes whose bytes are in consumers' logs
    */
   public StoredTape(Capture capture, Plan.Task task, boolean readConsumers) throws IOException {
+    this(capture, task, _ -> readConsumers);
+  }
+
+  /** Of the consumers' logs, reads only a few that it draws, since each takes megabytes. */
+  public static StoredTape withFewConsumers(Capture capture, Plan.Task task) throws IOException {
+    List<Integer> routes =
+        IntStream.range(0, capture.plan().routes(task).size()).boxed().collect(toCollection(ArrayList::new));
+    Collections.shuffle(routes);
+    return new StoredTape(capture, task, routes.subList(0, Math.min(FEW, routes.size()))::contains);
+  }
+
+  private StoredTape(Capture capture, Plan.Task task, IntPredicate readsConsumer)
+      throws IOException {
     this.capture = capture;
     this.task = task;
     this.steps = new StepReader(capture, task);
@@ -52,7 +71,7 @@ public final class StoredTape implements Tape {
         }
         case EdgePlace.OwnLog _ -> routes.put(route, new RouteReader(() -> nextOwn(route), false));
         case EdgePlace.ConsumerLog place -> {
-          if (readConsumers) {
+          if (readsConsumer.test(route)) {
             int ahead = Math.max(2, READS_AHEAD / all.size());
             var log =
                 new LogReader(new StoredLog(capture.store(), capture.log(place.consumer()), ahead));

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param seats the seat of each of its nodes, by the id of the process
  * @param nextSeat no node has had this one or any above it
  * @param rollVersion how often its nodes have changed
- * @param slowLeader the id of the last leader's process, if it left for being slow
  */
 public record Baton(
     Terms terms,
@@ -22,14 +21,7 @@ public record Baton(
     long openedMillis,
     Map<String, Integer> seats,
     int nextSeat,
-    long rollVersion,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String slowLeader) {
-  /** The same, from a leader whose process, of that id, has been left out for being slow. */
-  public Baton fromSlow(String leader) {
-    return new Baton(
-        terms, handovers, timeMillis, openedMillis, seats, nextSeat, rollVersion, leader);
-  }
-
+    long rollVersion) {
   /**
    * What holds for all of an attempt's tasks, whenever their node came to it.
    *

@@ -36,8 +36,8 @@ public enum Gate {
   OWN_TIME(8),
   /** A source's task that moves reads on before the commit, by notes between the nodes. */
   EARLY_SOURCES(8),
-  /** A {@link Baton} names a leader that left for being slow. */
-  SLOW_LEADERS(8),
+  /** A leader that is left an attempt works out its caution, and which files it began with. */
+  WHOLE_HANDOVERS(8),
   /** Batches and rotated logs each have their own declaration. */
   DECLARED_FEEDS(7),
   /** A pipeline may use {@code sendTo}. */
