@@ -533,6 +533,9 @@ final class Attempt {
     List<OperatorGauge> gauges = gauges();
     pressure.observe(load, gauges.stream().anyMatch(OperatorGauge::live), now - weighedAt);
     crew.watch(pressure.isHigh());
+    if (phase == Phase.DEPLOYING) {
+      crew.watchNewcomers();
+    }
     timer.worked(phase == Phase.RUNNING ? load * (now - weighedAt) : 0, gauges, waitMillis);
     weighedAt = now;
     if (phase != Phase.OVER && (pressure.isHigh() || now - steeredAt >= BEAT_MILLIS)) {

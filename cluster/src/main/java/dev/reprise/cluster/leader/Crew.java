@@ -153,6 +153,18 @@ final class Crew {
     }
   }
 
+  /**
+   * Fails a new attempt at once if the controller gives up a node that has not deployed. Nodes that
+   * are lost together would otherwise cost a silence each.
+   */
+  void watchNewcomers() {
+    members().stream()
+        .filter(it -> !node(it).ready && !it.equals(context.self))
+        .filter(it -> !context.roster().members().contains(it))
+        .findFirst()
+        .ifPresent(gone -> lose(gone, "has left the cluster"));
+  }
+
   void lose(Member member, String how) {
     if (!dismissed) {
       context.placement.suspect(member, context.now());

@@ -66,7 +66,7 @@ class FleetScaleTest {
     long committed = rig.time.now() - struck;
     long[] restarts =
         touched.keySet().stream()
-            .mapToLong(it -> world.ledger(it).startedAt - struck)
+            .mapToLong(it -> world.ledger(it).attemptStartedAt - struck)
             .sorted()
             .toArray();
 
@@ -87,7 +87,7 @@ class FleetScaleTest {
     assertThat(waiting).isEmpty();
     assertThat(steady.controllerMessages).isLessThan(5L * NODES + 500);
     assertThat(recovering.controllerMessages).isLessThan(6L * NODES + 500);
-    assertThat(restarts[restarts.length - 1]).isLessThan(silently ? 12_000 : 4_000);
+    assertThat(restarts[restarts.length - 1]).isLessThan(silently ? 7_000 : 4_000);
   }
 
   private Map<String, Long> attemptsOn(List<SimulatedNode> nodes) {

@@ -85,6 +85,9 @@ final class Ledger {
   /** When tasks last started in a new attempt or on a new node, in simulated time. */
   long startedAt;
 
+  /** The same, leaving out moves. */
+  long attemptStartedAt;
+
   /** The most runs that any task has had to fetch as it started. */
   long coldestStart;
 
@@ -393,7 +396,9 @@ final class Ledger {
 
   void started(Member node, Assignment assignment) {
     world.time.note(pipeline, "attempt", assignment.attempt(), "starts on", node.id());
-    startedAt = assignment.tasks().isEmpty() ? startedAt : world.time.now();
+    if (!assignment.tasks().isEmpty()) {
+      startedAt = attemptStartedAt = world.time.now();
+    }
     assignment.tasks().forEach(task -> hostOfTask.put(task, node.address()));
   }
 
