@@ -139,12 +139,7 @@ final class Crew {
 
   /** Fails the attempt if a node has been silent for too long, which is less if it is pressed. */
   void watch(boolean pressed) {
-    for (Member silent : detector.gone()) {
-      if (!dismissed) {
-        blame(silent);
-        fail.accept(silent + " has gone silent" + (overloaded ? ", among overloaded nodes" : ""));
-      }
-    }
+    detector.gone().forEach(this::giveUp);
     Member stopped = pressed && allPrompt() ? detector.stopped() : null;
     if (stopped != null && !dismissed) {
       context.placement.setAside(stopped, context.now());
@@ -162,7 +157,14 @@ final class Crew {
         .filter(it -> !node(it).ready && !it.equals(context.self))
         .filter(it -> !context.roster().members().contains(it))
         .findFirst()
-        .ifPresent(gone -> lose(gone, "has left the cluster"));
+        .ifPresent(this::giveUp);
+  }
+
+  private void giveUp(Member silent) {
+    if (!dismissed) {
+      blame(silent);
+      fail.accept(silent + " has gone silent" + (overloaded ? ", among overloaded nodes" : ""));
+    }
   }
 
   void lose(Member member, String how) {

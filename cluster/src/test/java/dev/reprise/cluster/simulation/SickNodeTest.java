@@ -55,7 +55,7 @@ class SickNodeTest {
       node.illness = runsOn(node) ? Illness.SLOW_PROCESSOR : Illness.NONE;
       rig.time.run(1_000);
     }
-    assertThat(ledger.regroupings()).isBetween(6L, 16L);
+    assertThat(ledger.seatings()).isBetween(6L, 16L);
   }
 
   /** Their checkups fall in different rounds, so neither has all the others for witnesses. */
