@@ -12,4 +12,4 @@
 
 **Cost.** If the controller dies and the store hangs during a handover, and too few electors are left to agree, the pipeline restarts, as in 0.7.0. That is always so with two nodes.
 
-**Still open.** A leader that is cut off together with all its tasks goes on steering them, which `OpenBugsTest` shows. It can't tell that from an outage of the store, and if it is the controller it has nobody to miss.
+A leader that is cut off together with its tasks has [its own entry](cut-off-leader-runs-its-tasks-on.md).

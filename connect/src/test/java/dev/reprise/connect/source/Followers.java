@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Source;
@@ -134,9 +135,9 @@ final class Followers implements AutoCloseable {
     }
     committedAttempt = attempt;
     epoch++;
-    if (moves != null && epoch % 3 == 0) {
-      renamed = RenamedFiles.after(Set.of("in"), snapshots); // As when its leader hands over.
-    }
+    RenamedFiles ofNextLeader = RenamedFiles.after(Set.of("in"), snapshots);
+    assertThat(ofNextLeader.problem(snapshots)).as("after a handover").isNull();
+    renamed = moves != null && epoch % 3 == 0 ? ofNextLeader : renamed;
     for (int index = 0; moves != null && index < tasks.size(); index++) {
       if (moves.nextInt(3) == 0) {
         move(index);
