@@ -314,8 +314,8 @@ final class MovePolicy {
 
   /**
    * A barrier must pass what is queued for a slow node, at that node's speed. With a usual share of
-   * the tasks, that was a second's work. A node with one task is on trial, which must cost no
-   * restart.
+   * the tasks, that was a second's work, unless the input keeps up. A node with one task is on
+   * trial, which must cost no restart.
    */
   private static boolean isQuickerToRestart(
       Attempt attempt, History history, Member node, Roster.Sickness sickness) {
@@ -324,6 +324,7 @@ final class MovePolicy {
     double shares = (double) tasks * seating.nodes().size() / seating.places().size();
     return sickness.speed() > 0
         && tasks > 1
+        && attempt.gauges().stream().anyMatch(OperatorGauge::behind)
         && 1_000 * shares / sickness.speed() > attempt.uncommittedMillis(history) + RESTART_MILLIS;
   }
 

@@ -71,6 +71,17 @@ class SlowMachineTest {
   }
 
   @Test
+  void aNearlyIdlePipelineLeavesAStarvedNodeWithNoRestart() {
+    start(4, 1, 0.01);
+    SimulatedNode node = rig.leader("p");
+    node.speed = node.processorShare = 0.1;
+
+    assertThat(rig.timeUntil(() -> !runsOn(node))).isLessThan(6_000);
+    rig.time.run(5_000);
+    assertThat(ledger.history().attempt()).isOne();
+  }
+
+  @Test
   void nodesThatAllStarveAreKept() {
     start(4, 8, 9);
     rig.world.nodes.forEach(node -> node.processorShare = 0.1);

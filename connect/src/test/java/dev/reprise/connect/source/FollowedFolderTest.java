@@ -1,5 +1,6 @@
 package dev.reprise.connect.source;
 
+import dev.reprise.store.manifest.TaskSnapshot;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,6 +104,26 @@ class FollowedFolderTest {
     assertThat(run.commit().problem()).contains("a.done", "has grown");
     Files.move(done, file);
     assertThat(run.readAll().commit().committed).isEqualTo(lines(0, 5));
+  }
+
+  @Test
+  void aLaterLeaderExcusesOnlyFilesThatLookedLikeOneInACommit() throws IOException {
+    Files.write(in.resolve("a"), lines(0, 3));
+    List<TaskSnapshot> before = run.start(1).readAll().commit().snapshots;
+    TaskSnapshot first = before.getFirst();
+    Files.move(in.resolve("a"), in.resolve("b"));
+    try (var other = new Followers(run.url)) {
+      TaskSnapshot second =
+          other.start(2).readAll().commit().snapshots.stream()
+              .filter(it -> !it.positions().isEmpty())
+              .findAny()
+              .orElseThrow();
+      assertThat(second.index()).isNotEqualTo(first.index());
+      List<TaskSnapshot> both = List.of(first, second);
+
+      assertThat(RenamedFiles.after(Set.of("in"), before).problem(both)).contains("one file");
+      assertThat(RenamedFiles.after(Set.of("in"), both).problem(both)).isNull();
+    }
   }
 
   @Test
