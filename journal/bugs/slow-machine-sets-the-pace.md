@@ -11,3 +11,7 @@
 **Tests.** `SlowMachineTest`, `ProcessorWatchTest`, and `SmallStepsTest.aSlowNodeIsLeftHoweverManyCoresItHasIdle`.
 
 **Cost.** A node that all but stops for 1.5 s can cost a restart, as a silent one does. A large cluster does without a node that was briefly slow for up to ten minutes.
+
+## An idle pipeline restarted for a starved node
+
+[The fleet's run](../the-fleet-at-its-limits.md) restarted a nearly idle pipeline whose node's host had left it 17% of its time. The choice between a move and a restart took every queue to hold a second's work. Now only a pipeline that is behind may restart for that. `SlowMachineTest.aNearlyIdlePipelineLeavesAStarvedNodeWithNoRestart` failed without the fix.

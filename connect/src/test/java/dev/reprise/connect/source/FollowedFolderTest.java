@@ -110,20 +110,17 @@ class FollowedFolderTest {
   void aLaterLeaderExcusesOnlyFilesThatLookedLikeOneInACommit() throws IOException {
     Files.write(in.resolve("a"), lines(0, 3));
     List<TaskSnapshot> before = run.start(1).readAll().commit().snapshots;
-    TaskSnapshot first = before.getFirst();
-    Files.move(in.resolve("a"), in.resolve("b"));
-    try (var other = new Followers(run.url)) {
-      TaskSnapshot second =
-          other.start(2).readAll().commit().snapshots.stream()
-              .filter(it -> !it.positions().isEmpty())
-              .findAny()
-              .orElseThrow();
-      assertThat(second.index()).isNotEqualTo(first.index());
-      List<TaskSnapshot> both = List.of(first, second);
-
-      assertThat(RenamedFiles.after(Set.of("in"), before).problem(both)).contains("one file");
-      assertThat(RenamedFiles.after(Set.of("in"), both).problem(both)).isNull();
+    Path file = in.resolve("a");
+    List<TaskSnapshot> both = new ArrayList<>(before);
+    for (String name : List.of("b", "c")) { // One of them is the second task's.
+      file = Files.move(file, in.resolve(name));
+      try (var other = new Followers(run.url)) {
+        both.add(other.start(2).readAll().commit().snapshots.getLast());
+      }
     }
+
+    assertThat(RenamedFiles.after(Set.of("in"), before).problem(both)).contains("one file");
+    assertThat(RenamedFiles.after(Set.of("in"), both).problem(both)).isNull();
   }
 
   @Test
