@@ -1,14 +1,12 @@
 package dev.reprise.client;
 
-import dev.reprise.store.Parallel;
-import java.util.Objects;
-import java.util.List;
 import dev.reprise.protocol.Farewell;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.protocol.StoreProof;
 import dev.reprise.protocol.Term;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -16,6 +14,8 @@ import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

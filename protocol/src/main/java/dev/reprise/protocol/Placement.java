@@ -1,10 +1,10 @@
 package dev.reprise.protocol;
 
-import dev.reprise.protocol.ControlMessage.SlowNode;
-import java.util.ArrayList;
 import dev.reprise.protocol.ControlMessage.Advice;
 import dev.reprise.protocol.ControlMessage.Move;
+import dev.reprise.protocol.ControlMessage.SlowNode;
 import dev.reprise.store.manifest.History;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

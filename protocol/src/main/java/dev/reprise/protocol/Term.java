@@ -93,12 +93,14 @@ public record Term(
   public Term claim(Store store) throws IOException {
     store.create(
         name(),
-        VersionedJson.seal(new Term(number, controller, pulseMillis, pulses, store.url(), level, heirs)));
+        VersionedJson.seal(
+            new Term(number, controller, pulseMillis, pulses, store.url(), level, heirs)));
     return current(store).orElseThrow();
   }
 
   /** Writes this term's pulse and returns the newest term. */
-  public Term pulse(Store store, long nowMillis, long count, List<Member> others) throws IOException {
+  public Term pulse(Store store, long nowMillis, long count, List<Member> others)
+      throws IOException {
     var pulsed = new Term(number, controller, nowMillis, count, store.url(), level, others);
     try {
       store.put(name(), ByteBuffer.wrap(VersionedJson.seal(pulsed)));

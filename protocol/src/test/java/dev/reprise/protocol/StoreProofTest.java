@@ -1,10 +1,10 @@
 package dev.reprise.protocol;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.store.MemoryStore;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StoreProofTest {

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.protocol.ControlMessage.SlowNode;
 import dev.reprise.cluster.leader.Weight;
 import dev.reprise.protocol.ControlMessage.Demand;
 import dev.reprise.protocol.ControlMessage.Move;
+import dev.reprise.protocol.ControlMessage.SlowNode;
 import dev.reprise.protocol.Member;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.protocol.ControlMessage.SlowNode;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.protocol.Context;
@@ -8,6 +7,7 @@ import dev.reprise.protocol.ControlMessage.Advice;
 import dev.reprise.protocol.ControlMessage.Heartbeat;
 import dev.reprise.protocol.ControlMessage.Move;
 import dev.reprise.protocol.ControlMessage.Orders;
+import dev.reprise.protocol.ControlMessage.SlowNode;
 import dev.reprise.protocol.FailureDetector;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Placement;

@@ -1,8 +1,8 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.protocol.Context;
 import static dev.reprise.protocol.Context.SILENCE_MILLIS;
 
+import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -4,7 +4,6 @@ import dev.reprise.protocol.Context;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Seating;
 import dev.reprise.store.manifest.Baton;
-import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.RunningClock;
 import java.util.Comparator;

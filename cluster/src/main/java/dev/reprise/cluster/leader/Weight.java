@@ -1,8 +1,8 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.protocol.ControlMessage.SlowNode;
 import dev.reprise.protocol.Context;
 import dev.reprise.protocol.ControlMessage.Demand;
+import dev.reprise.protocol.ControlMessage.SlowNode;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.History;

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.protocol.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.fixtures.KnownBug;
+import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import java.util.List;
 import org.junit.jupiter.api.Test;

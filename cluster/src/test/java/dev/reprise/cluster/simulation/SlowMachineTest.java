@@ -1,13 +1,13 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.protocol.Request;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Retention;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One very slow machine does not set a pipeline's pace. */

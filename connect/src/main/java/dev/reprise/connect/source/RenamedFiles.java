@@ -1,6 +1,5 @@
 package dev.reprise.connect.source;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.connect.source.FolderListing.Entry;
@@ -8,6 +7,7 @@ import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package dev.reprise.connect.source;
 
-import dev.reprise.store.manifest.TaskSnapshot;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.reprise.connect.ledger.Share;
 import dev.reprise.state.StateEngine;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

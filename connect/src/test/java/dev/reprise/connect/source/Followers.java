@@ -1,7 +1,7 @@
 package dev.reprise.connect.source;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.connect.Source;
 import dev.reprise.capture.log.LogEntry;

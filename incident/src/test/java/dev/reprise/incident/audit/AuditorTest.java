@@ -1,9 +1,5 @@
 package dev.reprise.incident.audit;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +14,9 @@ import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

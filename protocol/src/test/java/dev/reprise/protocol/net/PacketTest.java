@@ -1,6 +1,5 @@
 package dev.reprise.protocol.net;
 
-import dev.reprise.protocol.Ban;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.reprise.data.bytes.Malformed;
 import dev.reprise.engine.output.ReadingPositions;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.fixtures.Fuzz;
+import dev.reprise.protocol.Ban;
 import dev.reprise.protocol.Checkup;
 import dev.reprise.protocol.ControlMessage;
 import dev.reprise.protocol.Member;
@@ -161,7 +161,12 @@ class PacketTest {
                     true,
                     List.of("h:5"),
                     Map.of("p", new ControlMessage.Move("h:6", members.getFirst())),
-                    Map.of("q", List.of("h:5")), Map.of("p", List.of(new ControlMessage.SlowNode(new Member("a", "h", 1, 2), null, new Ban(-5, 2))))),
+                    Map.of("q", List.of("h:5")),
+                    Map.of(
+                        "p",
+                        List.of(
+                            new ControlMessage.SlowNode(
+                                new Member("a", "h", 1, 2), null, new Ban(-5, 2))))),
                 1,
                 false,
                 false,

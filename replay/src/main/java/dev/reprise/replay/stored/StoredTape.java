@@ -1,9 +1,7 @@
 package dev.reprise.replay.stored;
 
 import static java.util.stream.Collectors.toCollection;
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
-import java.util.Collections;
+
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.StoredLog;
@@ -16,11 +14,14 @@ import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One task's whole epoch, with each step joined to the bytes that production sent. */
@@ -51,7 +52,9 @@ public final class StoredTape implements Tape {
   /** Of the consumers' logs, reads only a few that it draws, since each takes megabytes. */
   public static StoredTape withFewConsumers(Capture capture, Plan.Task task) throws IOException {
     List<Integer> routes =
-        IntStream.range(0, capture.plan().routes(task).size()).boxed().collect(toCollection(ArrayList::new));
+        IntStream.range(0, capture.plan().routes(task).size())
+            .boxed()
+            .collect(toCollection(ArrayList::new));
     Collections.shuffle(routes);
     return new StoredTape(capture, task, routes.subList(0, Math.min(FEW, routes.size()))::contains);
   }

@@ -1,8 +1,6 @@
 package dev.reprise.store.manifest;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that a leader needs, beside the history, to lead an attempt from between two barriers.
