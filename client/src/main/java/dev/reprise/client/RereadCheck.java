@@ -11,8 +11,10 @@ import dev.reprise.connect.source.ReadByAnother;
 import dev.reprise.connect.source.SourceIntake;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreHome;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Ancestry;
+import dev.reprise.store.manifest.AwaitedRestore;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Footprint;
@@ -193,7 +195,16 @@ final class RereadCheck {
     }
     long since =
         history.epoch(epoch).or(() -> history.epoch(epoch + 1)).map(Epoch::startMillis).orElse(0L);
-    return new OverwrittenFiles.Readings(cursors, since);
+    boolean complete =
+        (epoch < history.lastEpoch() || readers.size() > 1)
+            && history.freshRestores().isEmpty()
+            && AwaitedRestore.reason(
+                    history,
+                    StoreHome.of(store),
+                    Footprint.reported(store, history.version().submission().name()))
+                == null
+            && UnmarkedWriters.of(store, history).unknown().isEmpty();
+    return new OverwrittenFiles.Readings(cursors, since, complete);
   }
 
   private static List<Source.Partition> forSource(List<Plan.Partition> partitions) {

@@ -43,8 +43,10 @@ public final class OverwrittenFiles {
    *
    * @param cursors the last of each history whose rows are at stake, by partition
    * @param sinceMillis a time before which none of those rows' records was read
+   * @param complete whether no history that the store has lost may have read further
    */
-  public record Readings(List<Map<String, Source.Cursor>> cursors, long sinceMillis) {}
+  public record Readings(
+      List<Map<String, Source.Cursor>> cursors, long sinceMillis, boolean complete) {}
 
   /**
    * The planned files that have gone, or may no longer have what was read. A range is named if its
@@ -96,11 +98,12 @@ public final class OverwrittenFiles {
     return changed;
   }
 
-  /** Empty if all checksums hold, and none reaches the planned end. Files of rows have none. */
+  /** Empty if all checksums hold, and may not cover all that was read. Files of rows have none. */
   private static Optional<Boolean> hasWhatWasRead(
       Store folder, String name, PlannedEnd end, Readings readings) throws IOException {
     InputCompression compression = InputCompression.ofName(name);
     boolean whole = false;
+    boolean allSummed = readings.complete;
     for (Map<String, Source.Cursor> cursors : readings.cursors) {
       Source.Cursor at = cursors.getOrDefault(name, Source.Cursor.START);
       if (at.offset() > 0 && ReadSoFar.isIn(at)) {
@@ -121,9 +124,11 @@ public final class OverwrittenFiles {
         } catch (EOFException | ZipException _) {
           return Optional.of(false);
         }
+      } else if (at.offset() > 0) {
+        allSummed = false;
       }
     }
-    return whole ? Optional.of(true) : Optional.empty();
+    return whole || allSummed ? Optional.of(true) : Optional.empty();
   }
 
   private static InputStream stream(Store folder, String name) {
