@@ -6,6 +6,18 @@
 
 **Cause.** The contest of keys was bounded, but the search for spellings before it kept three arrays of all the keys.
 
-**Fix.** `SpeltKeys` goes through the keys once for each range of hashes, as the contest does. That run now takes 78 s. The keys that do share a row are still held together.
+**Fix.** `SpeltKeys` goes through the keys once for each range of hashes, as the contest does. That run now takes 78 s.
 
 **Test.** `SpeltKeysTest` tests the ranges. The heap itself was tried by hand.
+
+## Keys that share a row
+
+Those were still held together, in maps and lists. A model found that by reading.
+
+**Fix.** `SharedRows` keeps them in two arrays, and `SpellingRounds` orders as many rows at a time as fit in an eighth of the heap. It takes them in the order of reading, and not by hashes, so the rounds are as before and leaders with other heaps agree.
+
+**Test.** `SpellingRoundsTest.aMillionLinesAreOrderedInASmallHeap`, which runs out of its 80 MB if all rows are taken at once.
+
+**Cost.** One more pass over the epoch's positions for each such batch.
+
+**Still open.** The result itself has a rank for each of those lines, so the leader needs about 40 bytes for each, counted from the code. One row's lines are all held together.

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +58,10 @@ final class SpeltKeys {
     this.staged = staged;
   }
 
-  /** For each key whose row has other spellings in the epoch, its hash and that of the row. */
-  static Map<Long, Long> in(StagedPositions epoch, Store store, Sink table, StagedRows staged)
+  static SharedRows in(StagedPositions epoch, Store store, Sink table, StagedRows staged)
       throws IOException {
     if (table.storedKeys(staged.schema(), List.of()) == null) {
-      return Map.of();
+      return SharedRows.NONE;
     }
     long[] entries = {0};
     epoch.forEach((_, _, _) -> entries[0]++);
@@ -135,8 +135,10 @@ final class SpeltKeys {
     questionBytes = 0;
   }
 
-  static Map<Long, Long> sharingARow(Names names, long ranges) throws IOException {
-    Map<Long, Long> found = new HashMap<>();
+  static SharedRows sharingARow(Names names, long ranges) throws IOException {
+    LongStream.Builder keys = LongStream.builder();
+    IntStream.Builder numbers = IntStream.builder();
+    int count = 0;
     for (long range = 0; range < ranges; range++) {
       LongPredicate wanted = inRange(range, ranges);
       LongStream.Builder gathered = LongStream.builder();
@@ -149,14 +151,20 @@ final class SpeltKeys {
       long[] rows = new long[pairs.length / 2];
       Arrays.setAll(rows, i -> pairs[2 * i + 1]);
       Arrays.sort(rows);
+      long[] shared =
+          IntStream.range(1, rows.length)
+              .filter(i -> rows[i - 1] == rows[i] && (i == 1 || rows[i - 2] != rows[i]))
+              .mapToLong(i -> rows[i])
+              .toArray();
       for (int i = 0; i < pairs.length; i += 2) {
-        int at = Arrays.binarySearch(rows, pairs[i + 1]);
-        if ((at > 0 && rows[at - 1] == rows[at])
-            || (at + 1 < rows.length && rows[at + 1] == rows[at])) {
-          found.put(pairs[i], rows[at]);
+        int at = Arrays.binarySearch(shared, pairs[i + 1]);
+        if (at >= 0) {
+          keys.add(pairs[i]);
+          numbers.add(count + at);
         }
       }
+      count += shared.length;
     }
-    return found;
+    return new SharedRows(keys.build().toArray(), numbers.build().toArray(), count);
   }
 }

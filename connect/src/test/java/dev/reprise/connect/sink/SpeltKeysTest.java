@@ -1,5 +1,7 @@
 package dev.reprise.connect.sink;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,8 +24,15 @@ class SpeltKeysTest {
     Map<Long, Long> shared = new HashMap<>(rows);
     shared.values().removeIf(row -> Collections.frequency(rows.values(), row) == 1);
 
-    assertThat(SpeltKeys.sharingARow(taker -> rows.forEach(taker::take), ranges))
-        .isNotEmpty()
-        .isEqualTo(shared);
+    SharedRows found = SpeltKeys.sharingARow(taker -> rows.forEach(taker::take), ranges);
+    var byNumber =
+        rows.keySet().stream()
+            .filter(key -> found.rowOf(key) >= 0)
+            .collect(groupingBy(found::rowOf, toSet()));
+    assertThat(byNumber).isNotEmpty().hasSize(found.count);
+    assertThat(byNumber.keySet()).allMatch(row -> row < found.count);
+    assertThat(byNumber.values())
+        .containsExactlyInAnyOrderElementsOf(
+            shared.keySet().stream().collect(groupingBy(shared::get, toSet())).values());
   }
 }
