@@ -1,8 +1,5 @@
 package dev.reprise.connect.sink;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toCollection;
-
 import dev.reprise.api.connect.Sink;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.Store;
@@ -10,14 +7,10 @@ import dev.reprise.store.manifest.OutputRows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
