@@ -279,7 +279,7 @@ SELECT s FROM t WHERE (id, s) IN ((1, 1), (2, 2))
 -- in: {"id":3,"s":"0.75"}
 CREATE TABLE t (id INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
 SELECT s FROM t WHERE s = 0
---> [0.75]
+--> fails: text would lose its fraction as it is compared with a number; move the script to the newest plan version, or cast the text
 
 -- LAG gives its default as it is written.
 -- in: {"c":"GB","n":1}
@@ -310,3 +310,89 @@ CREATE TABLE t (id BIGINT PRIMARY KEY NOT ENFORCED, s STRING, ms BIGINT, ts AS T
 SELECT a.s, b.id FROM t a LEFT JOIN t FOR SYSTEM_TIME AS OF a.ts b ON b.id = a.s
 --> [1, 1]
 --> [1.5, null]
+
+-- in: {"n":7,"s":"7"}
+-- in: {"n":8,"s":"007"}
+-- in: {"n":9,"s":"10"}
+CREATE TABLE t (n INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT n FROM t WHERE n IN (SELECT s FROM t)
+--> [7]
+
+-- in: {"n":7,"s":"7"}
+-- in: {"n":8,"s":"007"}
+-- in: {"n":9,"s":"10"}
+CREATE TABLE t (n INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT n, n > ALL (SELECT s FROM t), n < SOME (SELECT s FROM t) FROM t
+--> [7, FALSE, TRUE]
+--> [8, FALSE, TRUE]
+--> [9, FALSE, TRUE]
+
+-- in: {"d":"2020-01-02","s":"2020-01-02"}
+-- in: {"d":"2020-01-03","s":"2020-1-2"}
+CREATE TABLE t (d DATE, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT d, (SELECT COUNT(*) FROM t b WHERE b.s = a.d) FROM t a
+--> [2020-01-02, 2]
+--> [2020-01-03, 0]
+
+-- in: {"d":"2020-01-02","s":"2020-01-02"}
+-- in: {"d":"2020-01-03","s":"2020-1-2"}
+CREATE TABLE t (d DATE, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT d FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.s = a.d)
+--> [2020-01-02]
+
+-- in: {"x":9007199254740992,"n":9007199254740992}
+-- in: {"x":1,"n":9007199254740993}
+CREATE TABLE t (x DOUBLE, n BIGINT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT COUNT(*) FROM t WHERE x IN (SELECT n FROM t)
+--> [1]
+
+-- in: {"n":5,"s":"5.5"}
+-- in: {"n":6,"s":"6.0"}
+CREATE TABLE t (n INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT n FROM t WHERE n = SOME (SELECT s FROM t)
+--> [6]
+
+-- plan version 1
+-- in: {"n":5,"s":"5.5"}
+-- in: {"n":6,"s":"6.0"}
+CREATE TABLE t (n INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s FROM t WHERE s > 3
+--> [5.5]
+--> [6.0]
+
+-- plan version 1
+-- in: {"n":5,"s":"5.5"}
+-- in: {"n":6,"s":"6.0"}
+CREATE TABLE t (n INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s FROM t WHERE s > n
+--> fails: text would lose its fraction as it is compared with a number; move the script to the newest plan version, or cast the text
+
+-- plan version 1
+-- in: {"n":5}
+CREATE TABLE t (n INT, pt AS PROCTIME()) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT LAG(n, 1, 0.5) OVER (ORDER BY pt) FROM t
+--> fails: LAG's default would be cut to its column's type; move the script to the newest plan version, or cast the column
+
+-- plan version 1
+-- in: {"n":5}
+CREATE TABLE t (n INT, pt AS PROCTIME()) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT LAG(n, 1, 2.0) OVER (ORDER BY pt) FROM t
+--> [2.0]
+
+-- plan version 1
+-- in: {"n":1500,"ts":"2027-01-01 00:00:00"}
+CREATE TABLE t (n INT, ts TIMESTAMP(6)) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT TIMESTAMPADD(MICROSECOND, n, ts) FROM t
+--> fails: TIMESTAMPADD would drop part of a millisecond; move the script to the newest plan version, or round the amount
+
+-- plan version 1
+-- in: {"n":2000,"ts":"2027-01-01 00:00:00"}
+CREATE TABLE t (n INT, ts TIMESTAMP(6)) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT TIMESTAMPADD(MICROSECOND, n, ts) FROM t
+--> [2027-01-01 00:00:00.002000]
+
+-- in: {"n":0}
+-- in: {"n":5}
+CREATE TABLE t (n INT) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT SUM(10 / n) FILTER (WHERE n <> 0 AND RAND() < 2) FROM t
+--> [2]

@@ -184,3 +184,7 @@ CREATE TABLE t (k INT PRIMARY KEY NOT ENFORCED) WITH ('connector' = 'upsert-kafk
   'key.format' = 'avro-confluent', 'key.avro-confluent.url' = 'http://registry.invalid', 'value.format' = 'json');
 SELECT * FROM t;
 --> line 3, column 3: the option 'key.format' can be avro-confluent only if the values are too, with the same registry and user
+
+CREATE TABLE t (n INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT * FROM (SELECT n AS k FROM t) a JOIN (SELECT s AS k FROM t) b USING (k)
+--> line 3, column 40: k is text on one side of the join and a number on the other; compare them with ON

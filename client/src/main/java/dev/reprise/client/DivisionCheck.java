@@ -30,9 +30,6 @@ record DivisionCheck(
     Map<String, String> inputs,
     Map<String, String> outputs)
     implements FamilyCall {
-  /** The first edition of SQL whose scripts note their filters. */
-  private static final int NOTES_FILTERS = 3;
-
   /** Checks the filters that the version before the job did not have already. */
   static void refuse(ClusterClient client, Store store, Job job, @Nullable Submission before)
       throws IOException {
@@ -88,7 +85,7 @@ record DivisionCheck(
     CodeFile file = other.file();
     String input = inputs.get(own.input());
     String output = outputs.get(own.output());
-    if (file != null && file.isScript() && file.sqlEdition() < NOTES_FILTERS) {
+    if (file != null && file.isScript() && !file.notesDetails()) {
       return other.inputs().values().stream().anyMatch(it -> areOne(it, input))
           && other.outputs().values().stream().anyMatch(it -> areOne(it, output));
     }

@@ -1,5 +1,7 @@
 package dev.reprise.client;
 
+import dev.reprise.store.manifest.CodeFile;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.runtime.planning.UpgradeCheck;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
@@ -107,10 +109,29 @@ final class StateChecks {
             upgrade.change.kept()::contains);
   }
 
+  private void refuseUncomparedEdits() {
+    Version ran = upgrade.start.version();
+    CodeFile was = ran.submission().file();
+    CodeFile is = submission.file();
+    Scripted script = upgrade.dataflow.script();
+    if (was == null || is == null || script == null) {
+      return;
+    }
+    Set<String> carriedOn = new HashSet<>();
+    upgrade.start.snapshots().forEach(it -> carriedOn.add(it.operator()));
+    upgrade.change.kept().forEach(carriedOn::remove);
+    String refusal =
+        new UncomparedEdits(was, ran.plan(), is, plan).refusal(script.details(), carriedOn::contains);
+    if (refusal != null) {
+      throw new IllegalArgumentException(refusal);
+    }
+  }
+
   /** Compares both versions' descriptions, and their keys and totals on captures. */
   private void compareMeanings() throws IOException {
     if (keepsOldState() && !wasTriedByRepair() && !isSameCode()) {
       compareOnCaptures();
+      refuseUncomparedEdits();
     }
     if (upgrade.repaired != null
         && !UpgradeCheck.meanTheSame(upgrade.inheritedParameters, submission.parameters())) {
@@ -136,6 +157,7 @@ final class StateChecks {
       if (plan.feeding(name).stream().map(Plan.Operator::name).anyMatch(begun::contains)
           && begun.add(name)
           && upgrade.dataflow.hasOwnKeys(name)
+          && !upgrade.dataflow.onlyPassesRowsOn(name)
           && plan.spreadBy(operator) == null) {
         LOG.warn(
             "{} is new, and starts empty. So its first windows, totals or matches are partial: they"

@@ -21,7 +21,7 @@ public enum PlanRule {
       2, "an update that passes a filter is no longer written as a deletion first"),
 
   /** A folder of changes with a primary key. Each key's last change is kept, with its time. */
-  TIMES_ORDER_FILES(2, "a change's time counts for more than the name of its file"),
+  TIMES_ORDER_FILES(2, "a change's place in the database's log counts for more than the name of its file"),
 
   /** It puts the time in the folder's URL, which release 0.6.0 would refuse. */
   MONITOR_INTERVAL(
@@ -68,12 +68,22 @@ public enum PlanRule {
   FILTERS_GUARD_ALL_ARGUMENTS(
       3, "no argument of an aggregate stops the script at a row that its FILTER leaves out"),
 
+  /** A group with a lifetime and no sum needs its wake time for that, and so has no alarm. */
+  TOTALS_MAY_PASS(3, "with a lifetime, arithmetic no longer fails for a count amid an update"),
+
+  /** A NOT NULL column of an Iceberg output is never null in its rows' schema. */
+  LAKE_COLUMNS_ARE_REQUIRED(3, "a script can write an Iceberg table that has a required column"),
+
   /** It is for tables of several columns, since one word may well be its column's name. */
   LATER_HEADERS_ARE_BAD(3, "a CSV header that is repeated further down a file is no longer a row"),
 
   /** Both sides become decimals, where the text used to take the number's type. */
   TEXT_KEEPS_ITS_FRACTION(
       3, "text that is compared with a whole number or a decimal no longer loses digits"),
+
+  /** Such a subquery is joined by the outer row's values, so its operators are others. */
+  SUBQUERIES_CAST_FIRST(
+      3, "a subquery that is compared with another type no longer doubles rows, or errs in ALL"),
 
   /** The column takes a type that holds both. */
   LAG_KEEPS_ITS_DEFAULT(3, "LAG's default is no longer cut to its column's type"),

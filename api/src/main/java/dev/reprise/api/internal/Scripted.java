@@ -24,6 +24,13 @@ public interface Scripted {
    */
   String EXACTLY = "exactly ";
 
+  /** What only the {@link #EXACTLY} bases cover. */
+  enum Detail {
+    PLACES,
+    BRANCHES,
+    RETURNING
+  }
+
   /** The name of the clock timers that only erase state whose lifetime has passed. */
   String EXPIRY_TIMERS = "expiry";
 
@@ -92,6 +99,11 @@ public interface Scripted {
    * later scripts too, so only a method that it never calls may use a class that it lacks.
    */
   default Map<String, Basis> bases() {
+    return Map.of();
+  }
+
+  /** By operator, the details that its state depends on. A script of release 0.7.0 has none. */
+  default Map<String, Set<Detail>> details() {
     return Map.of();
   }
 

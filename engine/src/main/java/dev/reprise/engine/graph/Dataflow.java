@@ -352,6 +352,15 @@ public final class Dataflow {
     return script == null ? null : script.awaitedInputs().get(operator);
   }
 
+  /** Whether it is a script's, and only orders or merges rows, so that it can start at any time. */
+  public boolean onlyPassesRowsOn(String operator) {
+    if (script == null || script.bases().isEmpty()) {
+      return false;
+    }
+    Scripted.Basis basis = script.bases().get(operator);
+    return basis == null || basis.byKey();
+  }
+
   /** See {@link Scripted#settledAtBarriers}. */
   public @Nullable String failureIfUnsettled(String operator) {
     return script == null ? null : script.settledAtBarriers().get(operator);

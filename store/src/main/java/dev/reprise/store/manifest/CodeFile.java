@@ -107,6 +107,11 @@ public record CodeFile(
     return end.isEmpty() ? 0 : Integer.parseInt(end.substring(SQL.length()));
   }
 
+  /** Whether a script notes its {@link #filters} and its details, as none of release 0.7.0 does. */
+  public boolean notesDetails() {
+    return sqlEdition() >= 3;
+  }
+
   /** Whether it is a script that was compiled without this release's fixes. */
   public boolean dueToBeCompiled() {
     return isScript() && sqlEdition() < SQL_EDITION;

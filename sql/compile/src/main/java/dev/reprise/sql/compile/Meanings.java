@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile;
 
+import java.util.stream.Stream;
+import dev.reprise.api.internal.Scripted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -91,6 +93,22 @@ final class Meanings {
   boolean calls(String meaning, String function) {
     return mentions(
         meaning, Pattern.compile("(?<!\\w)" + Pattern.quote(function + "(")), new HashSet<>());
+  }
+
+  /** What an exact meaning has that its other forms lack. */
+  List<Scripted.Detail> details(String exactMeaning) {
+    return Stream.of(Scripted.Detail.values())
+        .filter(it -> exact.mentions(exactMeaning, signOf(it), new HashSet<>()))
+        .toList();
+  }
+
+  private static Pattern signOf(Scripted.Detail detail) {
+    return Pattern.compile(
+        switch (detail) {
+          case PLACES -> " at [0-9]+ as ";
+          case BRANCHES -> " " + DIGEST + " in ";
+          case RETURNING -> " returning [A-Z]";
+        });
   }
 
   private boolean mentions(String text, Pattern wanted, Set<String> seen) {

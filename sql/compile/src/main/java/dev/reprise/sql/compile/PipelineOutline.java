@@ -38,6 +38,7 @@ final class PipelineOutline {
   private final Map<String, Scripted.Part> parts = new LinkedHashMap<>();
   private final Map<String, Scripted.Basis> bases = new LinkedHashMap<>();
   private final Map<String, Meaning> written = new TreeMap<>();
+  private final Map<String, String> exactMeanings = new TreeMap<>();
   private final StringBuilder text = new StringBuilder();
 
   private final Function<String, List<String>> functions;
@@ -100,6 +101,7 @@ final class PipelineOutline {
             updaters(feeds),
             Meanings.digest(updates.whole())));
     addBases(name, meaning, updates, byKey);
+    exactMeanings.put(name, meaning.exact() + " " + updates.exact());
     describe(
         "operator " + name,
         place,
@@ -166,6 +168,7 @@ final class PipelineOutline {
 
   /** Notes the user's functions and the columns that a join's rows have passed, in filters too. */
   void addRowsOf(String join, Meaning rows) {
+    exactMeanings.merge(join, " " + rows.exact(), String::concat);
     bases.put(Scripted.EXACTLY + Scripted.ROWS_OF + join, basis(rows.exact(), "", false));
     if (!functions.apply(rows.whole()).isEmpty()) {
       bases.put(Scripted.ROWS_OF + join, basis(rows.whole(), "", false));
@@ -210,6 +213,18 @@ final class PipelineOutline {
     return bases.entrySet().stream()
         .map(it -> code(it.getKey(), it.getValue()))
         .collect(Collectors.joining(","));
+  }
+
+  /** The code of the entries of {@link Scripted#details}. */
+  String detailsCode(Function<String, List<Scripted.Detail>> details) {
+    List<String> entries = new ArrayList<>();
+    exactMeanings.forEach((operator, meaning) -> {
+      List<String> all = details.apply(meaning).stream().map(it -> "Scripted.Detail." + it).toList();
+      if (!all.isEmpty()) {
+        entries.add("Map.entry(%s, Set.of(%s))".formatted(quote(operator), JavaSource.list(all)));
+      }
+    });
+    return JavaSource.list(entries);
   }
 
   private static String code(Scripted.Part part) {

@@ -107,6 +107,11 @@ record StatelessSteps(Translation translation) {
 
   /** {@code columns} are the input's, from its record in {@code r}. */
   RowFlow calc(PlanStep.Calc calc, RowFlow in, List<JavaValue> columns) {
+    if (in.upserts()
+        && calc.input() instanceof PlanStep.Aggregate totals
+        && !translation.arithmeticAfter(totals).isEmpty()) {
+      return calc(calc, in, columns, true, UniqueKey.of(calc));
+    }
     KeyedOutput output = in.updates() ? translation.keyedOutput() : null;
     boolean byKey = output != null && output.deletesByKey(in);
     return calc(calc, in, columns, output != null, byKey ? requireNonNull(output).key() : null);

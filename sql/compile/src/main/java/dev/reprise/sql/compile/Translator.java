@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.sql.compile.stateful.PassingTotals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -59,7 +60,6 @@ final class Translator implements Translation {
   private final JavaSource source;
   private final List<String> statements = new ArrayList<>();
   private final Set<String> scanned = new HashSet<>();
-  private final Set<String> checkedFolders = new HashSet<>();
   private final OperatorNames operatorNames = new OperatorNames();
   private final OperatorNames outputNames = new OperatorNames();
   private final StepIdentities identities = new StepIdentities();
@@ -75,6 +75,7 @@ final class Translator implements Translation {
   private final Meanings meanings =
       new Meanings(
           it -> appending.contains(identities.of(it)), it -> ReadTimes.areCut(source(), it));
+  private final List<PlanStep.Calc> afterTotals = new ArrayList<>();
   private final List<PlanStep.Scan> scans = new ArrayList<>();
   private final Map<Table, NamedReader> readers = new HashMap<>();
   private final Map<Table, String> outputs = new HashMap<>();
@@ -126,6 +127,7 @@ final class Translator implements Translation {
         inserts.stream()
             .map(it -> VaryingColumns.of(it, new TableWriter("", it.target(), this).takesUpserts()))
             .toList();
+    split.forEach(it -> findArithmetic(it.steady().query()));
     split.forEach(it -> orderNeeds.add(it.steady()));
     split.forEach(it -> dateNeeds.add(it.steady()));
     rivals = new Rivals(inserts);
@@ -142,6 +144,19 @@ final class Translator implements Translation {
       List<Branch> branches = waiting.computeIfAbsent(insert.target(), _ -> new ArrayList<>());
       source.at(insert.place(), () -> add(columns, branches));
     }
+  }
+
+  private void findArithmetic(PlanStep step) {
+    if (step instanceof PlanStep.Calc it && PassingTotals.follow(it)) {
+      afterTotals.add(it);
+    }
+    step.inputs().forEach(this::findArithmetic);
+  }
+
+  @Override
+  public List<PlanStep.Calc> arithmeticAfter(PlanStep.Aggregate totals) {
+    String identity = identities.of(totals);
+    return afterTotals.stream().filter(it -> identities.of(it.input()).equals(identity)).toList();
   }
 
   private void findScans(PlanStep step) {
@@ -497,6 +512,7 @@ final class Translator implements Translation {
     KeyedOutput output = UnseenNeeds.passesOn(step) ? keyedOutputOf(step) : null;
     return identities.of(step)
         + upsertKey
+        + (upsertKey != null && needsSorter(step))
         + (exact || !(step instanceof PlanStep.Calc))
         + (keepsRows(step, upsertKey) ? null : output)
         + settings.zone()
@@ -575,7 +591,7 @@ final class Translator implements Translation {
 
   @Override
   public RowFlow withOrigins(PlanStep.Scan scan) {
-    return reader(scan).scanWithOrigins(scan, false);
+    return reader(scan).scanWithOrigins(scan, false, null);
   }
 
   /** Notes that a flow has unseen rows, unless {@code whole} is null. */
@@ -590,7 +606,7 @@ final class Translator implements Translation {
   private RowFlow acrossFolders(PlanStep.Normalize step, PlanStep.Scan scan, boolean upserts) {
     RowFlow plain = translate(scan);
     boolean unseen = unseenNeeds.givesUnseen(step);
-    RowFlow changes = reader(scan).scanWithOrigins(scan, unseen && hasOldRows(scan));
+    RowFlow changes = reader(scan).scanWithOrigins(scan, unseen && hasOldRows(scan), sorter(scan));
     List<JavaValue> values = changes.row().values("r");
     int columns = scan.fields().size();
     // Only these rows can hold a deletion that has nothing but its key.
@@ -641,24 +657,13 @@ final class Translator implements Translation {
   private RowFlow scan(PlanStep.Scan scan, boolean upserts) {
     NamedReader input = readers.computeIfAbsent(scan.table(), this::read);
     eventTimes.note(scan.table());
-    if (scan.table().needsFilesInOrder(settings)
-        && !scan.table().ordersFilesByTime(settings)
-        && underWay.stream().noneMatch(it -> it.step instanceof PlanStep.TemporalJoin)
-        && checkedFolders.add(input.name)) {
-      String name = operatorNames.beside(input.name, "files");
-      outline.addOrdering(
-          name,
-          scan.table().place(),
-          "check that each key's changes are read in order",
-          "when each key's latest change was sent");
-      askOnlyWhetherLate.add(JavaSource.quote(name));
-      input.reader.requireFileOrder(scan, JavaSource.quote(name));
-    }
     RowFlow rows =
         takesRowsApart(scan)
             ? flow(source.record(scan.fields(), false), input.reader.variable())
-            : input.reader.scan(scan, upserts);
-    scanned.add(rows.variable());
+            : input.reader.scan(scan, upserts, upserts ? sorter(scan) : null);
+    if (!upserts || !needsSorter(scan)) {
+      scanned.add(rows.variable());
+    }
     feeds.put(
         rows.variable(),
         new PipelineOutline.Feed(
@@ -669,6 +674,30 @@ final class Translator implements Translation {
             .filter(it -> StatelessSteps.isEventTime(it, scan))
             .collect(Collectors.toMap(Rex::column, _ -> TimeRole.EVENT_TIME)),
         null);
+  }
+
+  /** A temporal join needs the older versions too. */
+  private boolean needsSorter(PlanStep step) {
+    PlanStep.Scan scan = Calcs.scanBeneath(step);
+    return scan != null
+        && scan.table().needsFilesInOrder(settings)
+        && !scan.table().ordersFilesByTime(settings)
+        && underWay.stream().noneMatch(it -> it.step instanceof PlanStep.TemporalJoin);
+  }
+
+  /** Names the operator that leaves out a folder's overtaken changes, if it needs one. */
+  private @Nullable String sorter(PlanStep.Scan scan) {
+    if (!needsSorter(scan)) {
+      return null;
+    }
+    String name = operatorNames.beside(requireNonNull(readers.get(scan.table())).name, "files");
+    outline.addOrdering(
+        name,
+        scan.table().place(),
+        "leave out the changes that an earlier file has overtaken",
+        "when each key's latest change was sent");
+    askOnlyWhetherLate.add(JavaSource.quote(name));
+    return JavaSource.quote(name);
   }
 
   private NamedReader read(Table table) {
@@ -903,6 +932,10 @@ final class Translator implements Translation {
         return Map.ofEntries(%s);
       }
 
+      public Map<String, Set<Scripted.Detail>> details() {
+        return Map.ofEntries(%s);
+      }
+
       public Set<String> correctRetractions() {
         return Set.of(%s);
       }
@@ -952,6 +985,7 @@ final class Translator implements Translation {
             shortestLifetimeMillis,
             outline.partsCode(),
             outline.basesCode(),
+            outline.detailsCode(meanings::details),
             JavaSource.list(correctRetractions),
             JavaSource.list(awaitedInputs),
             JavaSource.list(settledAtBarriers),

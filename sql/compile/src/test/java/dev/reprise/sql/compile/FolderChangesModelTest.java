@@ -3,7 +3,6 @@ package dev.reprise.sql.compile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Message;
 import dev.reprise.junit.TestPipeline;
@@ -107,27 +106,27 @@ class FolderChangesModelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2, true", "3, true"})
-  void theFirstPlanVersionStopsAtAnOlderChangeThatStaysLast(long time, boolean inOrder) {
+  @CsvSource({"1, 2", "2, 2", "3, 3"})
+  void theFirstPlanVersionPassesOverOlderChangesThatALaterFileRepeats(long time, int latest) {
     SqlScript script =
         SqlScript.of(
             """
             CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, v INT)
               WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'debezium-json');
-            SELECT * FROM t
+            CREATE TABLE o (id INT PRIMARY KEY NOT ENFORCED, v INT) WITH ('connector' = 'upsert-kafka',
+              'topic' = 'o', 'properties.bootstrap.servers' = 'broker.invalid:1', 'key.format' = 'json', 'value.format' = 'json');
+            SELECT * FROM t; INSERT INTO o SELECT * FROM t
             """,
             1);
     BiFunction<Integer, Long, Message> put =
         (v, at) -> Message.of(change(1, "c", null, new Row(v, 0), at).getBytes(UTF_8));
     try (var test = TestPipeline.of(script).partitions("t", 2)) {
       test.send("t", 0, List.of(put.apply(2, 2L))).run();
-      test.send("t", 1, List.of(put.apply(1, 1L), put.apply((int) time, time)));
-      if (inOrder) {
-        assertThat(ScriptCasesTest.folded(test.finish().lines("result")))
-            .containsExactly("[1, " + time + "]");
-      } else {
-        assertThatThrownBy(test::finish).hasMessageContaining("do not sort by time");
-      }
+      test.send("t", 1, List.of(put.apply(1, 1L))).run();
+      assertThat(test.lines("result")).containsExactly("+I[1, 2]");
+      test.send("t", 1, List.of(put.apply((int) time, time))).finish();
+      assertThat(ScriptCasesTest.folded(test.lines("result"))).containsExactly("[1, " + latest + "]");
+      assertThat(test.lines("o")).noneMatch(it -> it.contains("\"v\":1")).last().asString().contains("\"v\":" + latest);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.code;
 
+import java.util.ArrayList;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.ImplicitCasts;
@@ -157,6 +158,30 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
 
   /** {@code sign} is Java's. */
   JavaValue compare(String sign, List<JavaValue> operands) {
+    int text = SqlTypeUtil.isCharacter(operands.getFirst().type()) ? 0 : 1;
+    RelDataType number = operands.get(1 - text).type();
+    if (!SqlTypeUtil.isCharacter(operands.get(text).type()) || !SqlTypeUtil.isExactNumeric(number)) {
+      return compareCast(sign, operands);
+    }
+    return source.strict(
+        operands,
+        given -> {
+          List<JavaValue> checked = new ArrayList<>(given);
+          checked.set(
+              text,
+              JavaValue.notNull(
+                  "CutValues.comparedWith(%s, %s, %d, %s)"
+                      .formatted(
+                          given.get(text),
+                          decimal(given.get(1 - text)),
+                          number.getScale(),
+                          SqlTypeUtil.isDecimal(number)),
+                  given.get(text).type()));
+          return compareCast(sign, checked);
+        });
+  }
+
+  private JavaValue compareCast(String sign, List<JavaValue> operands) {
     return source.strict(
         alike(
             casts.comparedWith(operands.get(0), operands.get(1).type()),

@@ -163,7 +163,8 @@ public final class ExpressionCode {
         value.type());
   }
 
-  private String blank(RelDataType type) {
+  /** Some value of a type, for a place that must have one and in which none is read. */
+  public String blank(RelDataType type) {
     return switch (type.getSqlTypeName()) {
       case BOOLEAN -> "false";
       case DECIMAL -> "BigDecimal.ZERO";
@@ -267,6 +268,13 @@ public final class ExpressionCode {
     return switch (name) {
       case FlinkOperators.CURRENT_WATERMARK ->
           throw SqlRefused.unsupported(Place.UNKNOWN, name + " outside a SELECT list or a WHERE");
+      case "CHECKED" ->
+          source.call(
+              List.of(values.getFirst(), source.boxed(values.getLast())), _ -> false, List::getFirst);
+      case "WHOLE_MILLIS" ->
+          source.strict(
+              values,
+              it -> JavaValue.ofBoolean("CutValues.areWholeMillis(" + JavaSource.list(it) + ")"));
       case "$TEXT" -> casts.cast(values.getFirst(), type);
       case "SIMILAR TO" -> calls.builtIn("SIMILAR_TO", values, type);
       case "JSON_VALUE" -> json.value(values, type);

@@ -1,5 +1,7 @@
 package dev.reprise.sql.compile.flow;
 
+import dev.reprise.sql.compile.code.CastCode;
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -23,6 +25,11 @@ public final class RowKey {
 
   /** The code of a {@code KeyedFlow} whose keys only tell groups apart, and so may be shortened. */
   public static String keyBy(RowFlow flow, List<Integer> columns) {
+    return "%s.keyBy(%s)".formatted(flow, typeAndFunction(flow, columns));
+  }
+
+  /** The code of such a key's class and of the function that makes it, as two arguments. */
+  public static String typeAndFunction(RowFlow flow, List<Integer> columns) {
     List<JavaValue> values =
         columns.stream()
             .map(it -> shortened(flow.row().source(), flow.row().get("r", it)))
@@ -37,7 +44,7 @@ public final class RowKey {
                             flow.row().fields().get(columns.get(i)).name(), values.get(i).type()))
                     .toList(),
                 false);
-    return "%s.keyBy(%s, r -> %s)".formatted(flow, key.token(), key.create(values));
+    return "%s, r -> %s".formatted(key.token(), key.create(values));
   }
 
   /** The code of a {@code KeyedFlow} whose keys are of {@link #type}. */
@@ -67,6 +74,16 @@ public final class RowKey {
 
   /** Keys are compared by their bytes, so -0.0 must become 0.0. */
   public static JavaValue canonical(JavaSource source, JavaValue value) {
+    if (!source.follows(PlanRule.TIMES_ARE_CUT)
+        && SqlTypes.isTimestamp(value.type())
+        && value.type().getPrecision() < SqlTypes.MAX_TIMESTAMP_PRECISION) {
+      return source.strict(
+          value,
+          it ->
+              new JavaValue(
+                  "CutValues.inKey(%s, %s)".formatted(it, CastCode.limit(source, it, it.type())),
+                  it.type()));
+    }
     return SqlTypeUtil.isApproximateNumeric(value.type())
         ? source.strict(value, it -> new JavaValue(it + " + 0", it.type()))
         : value;

@@ -43,6 +43,9 @@ public interface Translation {
    */
   @Nullable PlanStep consumer();
 
+  /** The script's steps that take these totals and may fail for them. */
+  List<PlanStep.Calc> arithmeticAfter(PlanStep.Aggregate totals);
+
   /** Adds an entry to {@code Scripted.settledAtBarriers}. Both arguments are Java code. */
   void settleAtBarriers(String operator, String failure);
 

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -231,7 +232,7 @@ record AggregateFunctions(
     JavaValue otherwise =
         arguments.size() < 3
             ? t.source().nullOf(type())
-            : t.source().boxed(t.casts().cast(arguments.get(2), type()));
+            : defaultOfLag(arguments.get(2));
     return () ->
         t.casts()
             .cast(
@@ -240,6 +241,19 @@ record AggregateFunctions(
                         .formatted(stored(values), offset, otherwise),
                     type()),
                 call.result().type());
+  }
+
+  private JavaValue defaultOfLag(JavaValue given) {
+    JavaValue cut = t.source().boxed(t.casts().cast(given, type()));
+    if (t.settings().follows(PlanRule.LAG_KEEPS_ITS_DEFAULT)
+        || t.casts().fitsAsItIs(given.type(), type())
+        || !SqlTypeUtil.inSameFamily(given.type(), type())
+        || SqlTypeUtil.isApproximateNumeric(type())) {
+      return cut;
+    }
+    JavaValue restored = t.source().boxed(t.casts().cast(cut, given.type()));
+    return JavaValue.nullable(
+        "CutValues.ofLag(%s, %s, %s)".formatted(cut, restored, t.source().boxed(given)), type());
   }
 
   private <T> T constant(int index, Class<T> type) {

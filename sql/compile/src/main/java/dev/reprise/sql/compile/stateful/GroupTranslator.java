@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.stateful;
 
+import dev.reprise.api.internal.PlanRule;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.sql.compile.code.JavaSource;
@@ -43,14 +44,14 @@ final class GroupTranslator {
             && step.calls().getFirst().function().equals("SINGLE_VALUE")
             && step.calls().getFirst().filter() < 0
             && !step.calls().getFirst().distinct();
-    List<JavaValue> results =
+    List<JavaValue> values =
         single
             ? List.of(
                 JavaValue.nullable(
                     totals.type().get("a", 1) + ".getFirst()", totals.results().getFirst().type()))
             : totals.results();
     ResultRow result =
-        ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, results), updates);
+        ResultRow.of(t.source(), step.fields(), PlanStep.concat(keys, values), updates);
     String name = t.operator("group", state(totals, "group") + t.lifetime());
     List<TotalsCode.Settling> settlings =
         single
@@ -58,6 +59,21 @@ final class GroupTranslator {
                 new TotalsCode.Settling(
                     () -> totals.type().get("a", 0) + " == 1", Accumulators.SEVERAL_ROWS))
             : totals.settlings();
+    String results = result.ofKind(upserts);
+    var next = new PassingTotals(t.arithmeticAfter(step));
+    // Earlier versions store an expiry otherwise in an operator that settles.
+    if (input.updates()
+        && !next.steps().isEmpty()
+        && (!settlings.isEmpty()
+            || t.settings().stateTtl().isZero()
+            || t.settings().follows(PlanRule.TOTALS_MAY_PASS))) {
+      String tried = next.unlessFailing(results, result.type(), t);
+      // The table may still have an earlier row, and the next step deletes that by its key.
+      results = upserts ? "kind == RowKind.DELETE ? %s : %s".formatted(results, tried) : tried;
+      String fits = next.unlessFailing(result.inserted(), result.type(), t) + " != null";
+      settlings =
+          PlanStep.concat(settlings, List.of(new TotalsCode.Settling(() -> fits, next.failure())));
+    }
     boolean dated = t.givesDates() && !upserts;
     RowFlow fed =
         new Reordering(t)
@@ -77,7 +93,7 @@ final class GroupTranslator {
                     t.ttl(),
                     totals,
                     DatedCode.outgoing(result.type(), dated),
-                    result.ofKind(upserts),
+                    results,
                     settlings.isEmpty() ? "" : settle(t, name, settlings)))
         .asDated(dated)
         .asUpserts(upserts && updates);
@@ -112,7 +128,7 @@ final class GroupTranslator {
     String failure =
         JavaSource.quote(all.stream().map(TotalsCode.Settling::failure).collect(joining(". Or ")));
     t.settleAtBarriers(operator, failure);
-    return ", a -> %s, %s"
+    return ", (r, a) -> %s, %s"
         .formatted(all.stream().map(it -> it.holds().get()).collect(joining(" && ")), failure);
   }
 

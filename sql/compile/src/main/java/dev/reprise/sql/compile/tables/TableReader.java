@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.tables;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.Scripted;
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
 
 /** One table as an input, which all of its scans share. */
 public final class TableReader {
+  private static final List<List<JavaValue>> NO_VALUES = List.of(List.of(), List.of());
+
   private final Table table;
   private final Translation translation;
   private final RecordSource records;
@@ -135,46 +138,53 @@ public final class TableReader {
         : value.code();
   }
 
-  /** {@code upserts} is whether the consumer keeps only the latest row of each primary key. */
-  public RowFlow scan(PlanStep.Scan scan, boolean upserts) {
-    return rows(scan, upserts, false, List.of(), List.of(List.of(), List.of()));
+  /**
+   * @param upserts whether the consumer keeps only the latest row of each primary key
+   * @param sorter as for {@link #withoutOvertaken}
+   */
+  public RowFlow scan(PlanStep.Scan scan, boolean upserts, @Nullable String sorter) {
+    return sorter == null
+        ? rows(scan, upserts, false, List.of(), NO_VALUES)
+        : withoutOvertaken(scan, List.of(), NO_VALUES, sorter);
   }
 
   /** Upserts in which an update says what it replaces, by the weights of {@code Weighted}. */
   public RowFlow scanWithOldRows(PlanStep.Scan scan) {
-    return rows(scan, true, true, List.of(), List.of(List.of(), List.of()));
+    return rows(scan, true, true, List.of(), NO_VALUES);
   }
 
   /**
    * A folder's changes as upserts, with four more columns: the file, the time, the row and the
    * place of {@code FolderChanges.Origin}.
    */
-  public RowFlow scanWithOrigins(PlanStep.Scan scan, boolean oldRows) {
+  public RowFlow scanWithOrigins(PlanStep.Scan scan, boolean oldRows, @Nullable String sorter) {
     var source = (FormattedSource) records;
     JavaValue time = source.timeOfChange();
     boolean byTime = table.ordersFilesByTime(translation.settings());
     JavaValue file = JavaValue.nullable(byTime ? "CurrentPartition.id()" : "null", time.type());
     JavaValue place =
         byTime ? source.placeOfChange() : JavaValue.nullable("null", TextValues.STRING);
-    return rows(
-        scan,
-        true,
-        oldRows,
+    List<Field> added =
         List.of(
             new Field(Scripted.OPTIONAL_FIELD + "file", time.type()),
             new Field("change_time", time.type()),
             new Field(Scripted.FINGERPRINT_FIELD, time.type()),
-            new Field(Scripted.OPTIONAL_FIELD + "place", place.type())),
-        source.fingerprints(scan).stream().map(row -> List.of(file, time, row, place)).toList());
+            new Field(Scripted.OPTIONAL_FIELD + "place", place.type()));
+    List<List<JavaValue>> values =
+        source.fingerprints(scan).stream().map(row -> List.of(file, time, row, place)).toList();
+    return sorter == null
+        ? rows(scan, true, oldRows, added, values)
+        : withoutOvertaken(scan, added, values, sorter);
   }
 
   /**
-   * Stops a script of the first plan version before it publishes a key's older change as its last.
-   * It goes by files' names, and by times only between partitions.
+   * A folder's upserts for the first plan version, whose operators take the change that they get
+   * last for a key's latest, and go by times only between partitions.
    *
-   * @param name that of the operator which checks, as a literal
+   * @param sorter the name of the operator that leaves the older ones out, as a literal
    */
-  public void requireFileOrder(PlanStep.Scan scan, String name) {
+  private RowFlow withoutOvertaken(
+      PlanStep.Scan scan, List<Field> added, List<List<JavaValue>> addedValues, String sorter) {
     JavaValue time = ((FormattedSource) records).timeOfChange();
     List<JavaValue> sent =
         List.of(JavaValue.nullable("FileOrder.currentFile()", time.type()), time);
@@ -183,29 +193,33 @@ public final class TableReader {
             scan,
             true,
             false,
-            List.of(new Field("change_file", time.type()), new Field("change_time", time.type())),
-            List.of(sent, sent));
-    int width = scan.columns().size();
+            PlanStep.concat(
+                added,
+                List.of(new Field("sent_in", time.type()), new Field("sent_at", time.type()))),
+            addedValues.stream().map(it -> PlanStep.<JavaValue>concat(it, sent)).toList());
     List<Integer> key =
-        IntStream.range(0, width)
+        IntStream.range(0, scan.columns().size())
             .filter(it ->
                 table.primaryKey().contains(scan.columns().get(it))
                     || table.partitionColumns().contains(scan.fields().get(it).name()))
             .boxed()
             .toList();
-    String failure =
-        JavaSource.quote(
-            "the files of %s do not sort by time, and plan version 1 would take a key's older change for its last; take the older and the repeated changes out of the files that it has yet to read; or, if a file only repeats changes, upgrade with an --epoch in which all of it is read; or submit the script as a new pipeline with a later plan version, which orders them by their times"
-                .formatted(table.name()));
-    translation.statement(
-        "FileOrder.requireLatestLast(%s, %s, %s, r -> new FileOrder.Sent(%s, %s, null))"
-            .formatted(
-                RowKey.keyBy(changes, key),
-                name,
-                failure,
-                changes.row().get("r", width),
-                changes.row().get("r", width + 1)));
-    translation.settleAtBarriers(name, failure);
+    int width = scan.columns().size() + added.size();
+    RowClass row = translation.source().record(changes.row().fields().subList(0, width), true);
+    List<JavaValue> values = changes.row().values("r");
+    return translation
+        .flow(
+            row,
+            "FileOrder.withoutOvertaken(%s.keyBy(Long.class, r -> 0L), %s, %s, r -> new FileOrder.Sent(%s, %s, null), %s, r -> %s)"
+                .formatted(
+                    changes,
+                    sorter,
+                    RowKey.typeAndFunction(changes, key),
+                    values.get(width),
+                    values.get(width + 1),
+                    row.token(),
+                    row.create(values.subList(0, width), "r.weight()")))
+        .asUpserts(true);
   }
 
   /** {@code addedValues} has the values of the {@code added} columns in each kind of change. */

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -193,12 +194,26 @@ public final class TableWriter {
     MessageLayout layout = MessageLayout.of(table, options, false);
     var _ = addressing(rows, layout, null, false); // Refuses metadata.
     JavaSource source = translation.source();
-    var wire = new WireRecord(source, new RowTableFormat(source), layout.value(), NeededFields.ALL);
+    boolean required =
+        TableConnectors.nameOf(options).equals("iceberg")
+            && source.follows(PlanRule.LAKE_COLUMNS_ARE_REQUIRED);
+    var wire =
+        new WireRecord(source, new RowTableFormat(source), layout.value(), NeededFields.ALL, required);
+    List<JavaValue> values = new ArrayList<>(values(rows, layout.value()));
+    for (int i = 0; required && i < values.size(); i++) {
+      JavaValue value = values.get(i);
+      // Only a deletion can lack such a value by now.
+      if (value.isNullable() && !layout.value().get(i).type().isNullable()) {
+        String blank = translation.expressions(List.of()).blank(SqlTypes.nullable(value.type(), false));
+        values.set(
+            i, JavaValue.notNull("(%s == null ? %s : %1$s)".formatted(value, blank), value.type()));
+      }
+    }
     var format =
         new StringBuilder(
             "Format.rows(%s, (%s r) -> %s)"
                 .formatted(
-                    wire.row.token(), rows.row().name(), wire.write(values(rows, layout.value()))));
+                    wire.row.token(), rows.row().name(), wire.write(values)));
     layout.value().forEach(it -> format.append(RowTableFormat.decimals(it.name(), it.type())));
     if (takesUpserts()) {
       List<String> key =

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.tables;
 
+import java.util.ArrayList;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.NestedCode;
@@ -25,13 +26,23 @@ final class WireRecord {
   private final List<Field> columns;
 
   WireRecord(JavaSource source, TableFormat format, List<Field> columns, NeededFields needed) {
+    this(source, format, columns, needed, false);
+  }
+
+  /** {@code required} is whether a column that is NOT NULL is so in the record too. */
+  WireRecord(
+      JavaSource source, TableFormat format, List<Field> columns, NeededFields needed, boolean required) {
     this.source = source;
     this.format = format;
     this.columns = columns;
     format.check(columns);
     declared = rowOf(columns);
     List<Field> kept = only(columns, format.skipsFields() ? needed : NeededFields.ALL);
-    row = RowClass.declare(source, wireFields(kept), false, format.annotations(kept));
+    List<Field> fields = new ArrayList<>(wireFields(kept));
+    for (int i = 0; required && i < fields.size(); i++) {
+      fields.set(i, fields.get(i).nullable(kept.get(i).type().isNullable()));
+    }
+    row = RowClass.declare(source, fields, false, format.annotations(kept));
   }
 
   /** The type whose record is this one, unless the format gives it annotations. */

@@ -1,5 +1,11 @@
 package dev.reprise.sql.plan.functions;
 
+import org.apache.calcite.rex.RexSubQuery;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.rex.RexOver;
+import java.util.Objects;
+import dev.reprise.sql.plan.steps.Rex;
+import java.math.BigDecimal;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.PlanRule;
@@ -135,17 +141,57 @@ public final class FlinkOperators implements SqlOperatorTable {
         return FlinkOperators::asWritten;
       } else if (call.isA(Set.of(SqlKind.GREATEST, SqlKind.LEAST))) {
         return (context, it) -> TotalOrder.within(restated(context, it));
+      } else if (call.isA(SqlKind.ORDER_COMPARISON)
+          && !PlanRule.TEXT_KEEPS_ITS_FRACTION.isIn(planVersion)) {
+        return FlinkOperators::comparison;
       } else if (call.getKind() == SqlKind.TIMESTAMP_ADD
-          && PlanRule.MICROSECONDS_ARE_ADDED.isIn(planVersion)
           && call.operand(0) instanceof SqlIntervalQualifier unit
           && Set.of(TimeUnit.MICROSECOND, TimeUnit.NANOSECOND).contains(unit.getUnit())) {
         return (context, it) ->
-            SqlTypes.isTimestamp(context.getValidator().getValidatedNodeType(it))
-                ? asWritten(context, it)
-                : restated(context, it);
+            !SqlTypes.isTimestamp(context.getValidator().getValidatedNodeType(it))
+                ? restated(context, it)
+                : PlanRule.MICROSECONDS_ARE_ADDED.isIn(planVersion)
+                    ? asWritten(context, it)
+                    : inWholeMillis(context, it, unit.getUnit());
       }
       return StandardConvertletTable.INSTANCE.get(call);
     };
+  }
+
+  private static RexNode inWholeMillis(SqlRexContext context, SqlCall call, TimeUnit unit) {
+    RexNode sum = restated(context, call);
+    RexNode amount = context.convertExpression(call.operand(1));
+    RexNode step =
+        SqlTypes.REX.makeBigintLiteral(
+            BigDecimal.valueOf(unit == TimeUnit.MICROSECOND ? 1_000 : 1_000_000));
+    return SqlTypeUtil.isIntType(amount.getType())
+        ? checked(
+            sum, SqlTypes.REX.makeCall(Rex.TRUE.getType(), Rex.WHOLE_MILLIS, List.of(amount, step)))
+        : sum;
+  }
+
+  /** Calcite casts text to the number's type. As written, the comparison stops if that matters. */
+  private static RexNode comparison(SqlRexContext context, SqlCall call) {
+    List<RelDataType> types =
+        call.getOperandList().stream()
+            .map(context.getValidator()::getValidatedNodeTypeIfKnown)
+            .filter(Objects::nonNull)
+            .toList();
+    RexNode restated = restated(context, call);
+    return types.stream().anyMatch(SqlTypeUtil::isCharacter)
+            && types.stream().anyMatch(SqlTypeUtil::isExactNumeric)
+        ? checked(restated, asWritten(context, call))
+        : restated;
+  }
+
+  /** Leaves out a check that could not be computed beside the value without changing the plan. */
+  private static RexNode checked(RexNode value, RexNode check) {
+    return Rex.varying(check).isPresent()
+            || RexOver.containsOver(check)
+            || RexUtil.containsCorrelation(check)
+            || Rex.parts(check).anyMatch(RexSubQuery.class::isInstance)
+        ? value
+        : SqlTypes.REX.makeCall(value.getType(), Rex.CHECKED, List.of(value, check));
   }
 
   private static RexNode asWritten(SqlRexContext context, SqlCall call) {

@@ -1,5 +1,12 @@
 package dev.reprise.sql.plan.query;
 
+import dev.reprise.sql.plan.syntax.SqlRefused;
+import dev.reprise.sql.plan.syntax.Place;
+import org.apache.calcite.rel.type.RelDataTypeField;
+import org.apache.calcite.sql.SqlJoin;
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.util.List;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.reprise.api.internal.PlanRule;
@@ -78,6 +85,29 @@ final class QueryValidator extends SqlValidatorImpl {
     condition.validate(this, groups);
     if (!SqlTypeUtil.inBooleanFamily(deriveType(groups, condition))) {
       throw newValidationError(condition, Static.RESOURCE.havingMustBeBoolean());
+    }
+  }
+
+  /** No cast can be put around the columns that a join only names. */
+  @Override
+  protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
+    super.validateJoin(join, scope);
+    List<String> names = usingNames(join);
+    if (names == null || !PlanRule.TEXT_KEEPS_ITS_FRACTION.isIn(planVersion)) {
+      return;
+    }
+    for (String name : names) {
+      List<RelDataType> types =
+          Stream.of(join.getLeft(), join.getRight())
+              .map(it -> requireNonNull(getNamespace(it)).getRowType().getField(name, true, false))
+              .flatMap(it -> Stream.ofNullable(it).map(RelDataTypeField::getType))
+              .toList();
+      if (types.stream().anyMatch(SqlTypeUtil::isCharacter)
+          && types.stream().anyMatch(SqlTypeUtil::isExactNumeric)) {
+        throw new SqlRefused(
+            Place.of(join),
+            name + " is text on one side of the join and a number on the other; compare them with ON");
+      }
     }
   }
 

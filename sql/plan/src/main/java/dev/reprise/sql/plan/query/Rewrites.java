@@ -83,7 +83,10 @@ record Rewrites(StepOrigin origin, int planVersion) {
     if (Rels.all(plan).noneMatch(Rels::hasSubquery)) {
       return plan;
     }
-    RelNode joined = PlainSubqueries.areAllIn(written) ? byCalcitesRules(plan) : null;
+    boolean plain =
+        PlainSubqueries.areAllIn(written)
+            && !(PlanRule.SUBQUERIES_CAST_FIRST.isIn(planVersion) && UnlikeTypes.meetIn(written));
+    RelNode joined = plain ? byCalcitesRules(plan) : null;
     return joined != null ? joined : SubqueryJoins.of(plan, origin);
   }
 

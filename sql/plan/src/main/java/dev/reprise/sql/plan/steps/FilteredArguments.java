@@ -1,5 +1,6 @@
 package dev.reprise.sql.plan.steps;
 
+import org.apache.calcite.rex.RexInputRef;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class FilteredArguments {
       return input;
     }
     List<RexNode> values = new ArrayList<>(calc.values());
+    List<Integer> drawn = new ArrayList<>();
     for (int column : Rex.range(0, values.size())) {
       List<Integer> filters =
           calls.stream()
@@ -41,17 +43,37 @@ public final class FilteredArguments {
           && !filters.contains(-1)
           && calls.stream().noneMatch(it -> it.filter() == column)
           && mayFail(value)) {
-        List<RexNode> tests = filters.stream().map(calc.values()::get).toList();
-        if (tests.stream().allMatch(it -> Rex.varying(it).isEmpty())) {
-          values.set(
-              column,
-              SqlTypes.REX.makeCall(
-                  value.getType(), IF_COUNTED, PlanStep.concat(List.of(value), tests)));
+        List<RexNode> tests = new ArrayList<>();
+        for (int filter : filters) {
+          RexNode test = values.get(filter);
+          if (Rex.varying(test).isPresent()) {
+            test = new RexInputRef(calc.input().fields().size() + drawn.size(), test.getType());
+            values.set(filter, test);
+            drawn.add(filter);
+          }
+          tests.add(test);
         }
+        values.set(
+            column,
+            SqlTypes.REX.makeCall(
+                value.getType(), IF_COUNTED, PlanStep.concat(List.of(value), tests)));
       }
     }
-    return new PlanStep.Calc(
-        calc.origin(), calc.input(), calc.condition(), List.copyOf(values), calc.names());
+    if (drawn.isEmpty()) {
+      return new PlanStep.Calc(
+          calc.origin(), calc.input(), calc.condition(), List.copyOf(values), calc.names());
+    }
+    // A filter that varies must be drawn once, and so in a step of its own.
+    PlanStep first =
+        new PlanStep.Calc(
+            calc.origin(),
+            calc.input(),
+            calc.condition(),
+            PlanStep.concat(
+                Rex.columns(calc.input().fields()), drawn.stream().map(calc.values()::get).toList()),
+            PlanStep.concat(
+                Calcs.names(calc.input()), drawn.stream().map(calc.names()::get).toList()));
+    return new PlanStep.Calc(calc.origin(), first, Rex.TRUE, List.copyOf(values), calc.names());
   }
 
   private static boolean mayFail(RexNode value) {

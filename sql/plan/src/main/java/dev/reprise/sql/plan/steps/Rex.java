@@ -1,5 +1,9 @@
 package dev.reprise.sql.plan.steps;
 
+import org.apache.calcite.plan.Strong;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlSpecialOperator;
+import org.apache.calcite.sql.SqlOperator;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.sql.plan.types.SqlTypes;
@@ -29,6 +33,23 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 /** Small tools for expressions. */
 public final class Rex {
   public static final RexNode TRUE = SqlTypes.REX.makeLiteral(true);
+
+  /**
+   * Its first operand. The second is computed only because it may stop the script, and means
+   * nothing to an upgrade.
+   */
+  public static final SqlOperator CHECKED = 
+      new SqlSpecialOperator("CHECKED", SqlKind.OTHER) {
+        /** Outer joins are planned by what is NULL for NULLs. */
+        @Override
+        public Supplier<Strong.Policy> getStrongPolicyInference() {
+          return () -> Strong.Policy.ANY;
+        }
+      };
+
+  /** Stops the script unless its first operand is a multiple of the second. */
+  public static final SqlOperator WHOLE_MILLIS =
+      new SqlSpecialOperator("WHOLE_MILLIS", SqlKind.OTHER);
 
   private Rex() {}
 
@@ -113,7 +134,7 @@ public final class Rex {
       case RexFieldAccess access ->
           text(access.getReferenceExpr(), column) + "." + access.getField().getName();
       case RexLiteral literal -> text(literal);
-      case RexCall call when call.getOperator().equals(FilteredArguments.IF_COUNTED) ->
+      case RexCall call when call.getOperator().equals(FilteredArguments.IF_COUNTED) || call.getOperator().equals(CHECKED) ->
           text(call.getOperands().getFirst(), column);
       case RexCall call -> {
         List<String> operands = call.getOperands().stream().map(it -> text(it, column)).toList();

@@ -1,5 +1,7 @@
 package dev.reprise.sql.runtime.operators;
 
+import dev.reprise.api.MapState;
+import dev.reprise.api.Flow;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.KeyedFlow;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a folder's changes are read in their order, wherever that decides what a temporal
- * join gives, or which row a key has in the first plan version.
+ * join gives, and sees to it in the first plan version.
  */
 public final class FileOrder {
   private FileOrder() {}
@@ -113,30 +115,34 @@ public final class FileOrder {
   }
 
   /**
-   * For a script that takes the change which it has read last for a key's latest. It fails if an
-   * older one from another file still stands at a barrier, since a file that repeats changes may
-   * put the latest back. It must be among {@link Scripted#settledAtBarriers}.
+   * For a script that takes the change which it has read last for a key's latest. It leaves out a
+   * change if an earlier file had a later one of its key.
    *
-   * @param changes keyed by the table's key
+   * @param changes all of a folder's, under one key, so that they stay in order
    */
-  public static <K, C> void requireLatestLast(
-      KeyedFlow<K, C> changes, String name, String failure, Function<C, Sent> sentOf) {
-    changes.process(
-        name,
-        Sent.class,
-        Boolean.class,
-        (change, latest, _) -> {
-          Sent sent = sentOf.apply(change);
-          if (sent.isBefore(latest.get())) {
-            latest.wakeAt(Scripted.UNSETTLED);
-          } else {
-            latest.set(sent);
-            latest.cancelWake();
-          }
-        },
-        (_, _, _) -> {
-          throw new IllegalArgumentException(failure);
-        });
+  public static <K, C, I, R> Flow<R> withoutOvertaken(
+      KeyedFlow<K, C> changes,
+      String name,
+      Class<I> idType,
+      Function<C, I> idOf,
+      Function<C, Sent> sentOf,
+      Class<R> type,
+      Function<C, R> rowOf) {
+    StateField<MapState<I, Sent>> latest = StateField.map("latest", idType, Sent.class);
+    return changes
+        .keeping(latest)
+        .process(
+            name,
+            Boolean.class,
+            type,
+            (change, state, out) -> {
+              I id = idOf.apply(change);
+              Sent sent = sentOf.apply(change);
+              if (!sent.isBefore(state.get(latest).get(id))) {
+                state.get(latest).put(id, sent);
+                out.emit(rowOf.apply(change));
+              }
+            });
   }
 
   private static IllegalArgumentException misordered(String table) {

@@ -1,11 +1,12 @@
 package dev.reprise.sql.runtime.operators;
 
+import java.util.function.Function;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.RowKind;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** GROUP BY with no window: each key's result is replaced whenever it changes. */
@@ -63,14 +64,14 @@ public final class GroupAggregate {
       Aggregator<T, A> aggregator,
       Outgoing<O, D> results,
       Result<T, A, O> result,
-      Predicate<A> isFit,
+      BiPredicate<T, A> isFit,
       String failure) {
     KeyedFlow.OnRecord<T, A, O> update = updating(aggregator, result);
     KeyedFlow.OnRecord<T, A, O> checking =
         (row, state, out) -> {
           update.handle(row, state, out);
           A totals = state.get();
-          if (totals == null || isFit.test(totals)) {
+          if (totals == null || isFit.test(row, totals)) {
             state.cancelWake();
           } else if (NodeAbilities.CHECKS_AT_BARRIERS) {
             state.wakeAt(Scripted.UNSETTLED);
@@ -85,6 +86,19 @@ public final class GroupAggregate {
           throw new IllegalArgumentException(failure);
         })
         .process(name, aggregator.type());
+  }
+
+  /**
+   * The result, or null if the expressions of the next step fail for it. The group then has no row
+   * until its totals change again, which must be by the barrier.
+   */
+  public static <O> @Nullable O unlessFailing(@Nullable O result, Function<O, ?> next) {
+    try {
+      var _ = result == null ? null : next.apply(result);
+      return result;
+    } catch (ArithmeticException _) {
+      return null;
+    }
   }
 
   private static <T, A, O> KeyedFlow.OnRecord<T, A, O> showing(Result<T, A, O> result) {

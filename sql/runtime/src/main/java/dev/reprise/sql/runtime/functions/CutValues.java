@@ -1,0 +1,58 @@
+package dev.reprise.sql.runtime.functions;
+
+import dev.reprise.sql.runtime.values.NestedValues;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a script of an earlier plan version just where that would give a wrong answer. It can't
+ * give the right one, since its stored rows would then not match their retractions.
+ */
+public final class CutValues {
+  private CutValues() {}
+
+  /** Text that is about to take a number's type, and must not become equal to it by that. */
+  public static String comparedWith(String text, BigDecimal number, int scale, boolean rounds) {
+    if (text.indexOf('.') >= 0 && text.strip().matches("[-+]?[0-9]*\\.[0-9]+")) {
+      var exact = new BigDecimal(text.strip());
+      BigDecimal cut = exact.setScale(scale, rounds ? RoundingMode.HALF_UP : RoundingMode.DOWN);
+      if (cut.compareTo(number) == 0 && exact.compareTo(number) != 0) {
+        throw stop("text would lose its fraction as it is compared with a number", "cast the text");
+      }
+    }
+    return text;
+  }
+
+  /** LAG's default in its column's type. {@code restored} is that, cast back to its own. */
+  public static <T> @Nullable T ofLag(
+      @Nullable T cut, @Nullable Object restored, @Nullable Object given) {
+    if (!NestedValues.equal(restored, given)) {
+      throw stop("LAG's default would be cut to its column's type", "cast the column");
+    }
+    return cut;
+  }
+
+  /** Returns true, or else stops. */
+  public static boolean areWholeMillis(long amount, long inAMillisecond) {
+    if (amount % inAMillisecond != 0) {
+      throw stop("TIMESTAMPADD would drop part of a millisecond", "round the amount");
+    }
+    return true;
+  }
+
+  /** A time in a key, which must have no more digits than its type. */
+  public static long inKey(long read, long cut) {
+    if (read != cut) {
+      throw stop(
+          "a time has more digits than its column, so two that print alike would be two keys",
+          "declare it with more");
+    }
+    return cut;
+  }
+
+  private static IllegalArgumentException stop(String fault, String remedy) {
+    return new IllegalArgumentException(
+        "%s; move the script to the newest plan version, or %s".formatted(fault, remedy));
+  }
+}
