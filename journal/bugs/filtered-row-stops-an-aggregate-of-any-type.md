@@ -6,7 +6,7 @@
 
 **Cause.** Only numbers that never vary were computed under their filter.
 
-**Fix.** In plan version 3 every argument is, but for a `ROW`, which has no blank value, and one whose filter varies, which would be drawn twice.
+**Fix.** In plan version 3 every argument is. A filter that varies is drawn first, in a step of its own, so that the guard and the aggregate see one value.
 
 **Test.** A case in `queries.sql`.
 

@@ -14,4 +14,6 @@
 
 **Cost.** A time for each key of a folder of changes. The comparison with Flink lost its four questions about numbers that wrap, since no script does that now.
 
-**Left.** A `BIGINT` sum that has wrapped already looks like any other. The check of files knows only the changes since its upgrade, and it [stops for good](../../faults/known/sql/repeated-file-stops-plan-version-1-for-good.sh) at a file that repeats changes and takes over an epoch to read. These still need version 2, and don't stop: a CSV header, a time with more digits than its column, a deletion in a temporal join, an empty aggregate of the user's own, and Parquet's text as bytes.
+**Later.** The check of files [became a filter](repeated-file-stopped-plan-version-1.md). `CutValues` stops versions 1 and 2 at four more wrong answers, each only where it strikes: text whose lost fraction decides a comparison, a default of `LAG` that is cut, part of a millisecond in `TIMESTAMPADD`, and at version 1 a time with too many digits in a key. They can't give the right answer, since stored rows would then not match their retractions. `queries.sql` and `formats.sql` have the cases.
+
+**Left.** A `BIGINT` sum that has wrapped already looks like any other. A CSV header, a deletion in a temporal join, an empty aggregate of the user's own, and Parquet's text as bytes still need version 2, and don't stop. We did not try the last three.

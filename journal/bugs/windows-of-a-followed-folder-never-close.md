@@ -12,4 +12,6 @@
 
 **What a fix needs.** A file that has been read must stop holding back its own folder, while the folder as a whole never falls idle. An input's `idle` can't say that.
 
+**Why that was not built.** A file could fall idle only while another has a higher watermark, which keeps the folder awake. But a finished file looks like a quiet log, whose later rows would then be late. Sparing files that have grown does not outlast a restart, and waiting for a newer file does not help logs that began a moment apart. Each variant loses rows that 0.7.0 kept, so the script must say that its files are finished, and it has no option for that.
+
 **Test.** `FollowedFolderTest` checks that no file falls idle unless the script says so.

@@ -187,4 +187,4 @@ SELECT * FROM t;
 
 CREATE TABLE t (n INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
 SELECT * FROM (SELECT n AS k FROM t) a JOIN (SELECT s AS k FROM t) b USING (k)
---> line 3, column 40: k is text on one side of the join and a number on the other; compare them with ON
+--> line 3, column 40: k is text on one side of the join and a number on the other; cast one, or compare them with ON

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Refuses to edit a script of release 0.7.0 or earlier if its state depends on a {@link
  * Scripted.Detail}, since that release did not note what the detail was.
  */
-record UncomparedEdits(CodeFile was, Plan before, CodeFile is, Plan after) {
+public record UncomparedEdits(CodeFile was, Plan before, CodeFile is, Plan after) {
   /** Null if there is none. {@code carriesOn} says which operators keep their state unvouched. */
-  @Nullable String refusal(Map<String, Set<Scripted.Detail>> details, Predicate<String> carriesOn) {
+  public @Nullable String refusal(Map<String, Set<Scripted.Detail>> details, Predicate<String> carriesOn) {
     if (!was.isScript() || was.notesDetails() || was.sourceDigest().equals(is.sourceDigest())) {
       return null;
     }

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -131,16 +132,7 @@ class DividedTablesModelTest {
       if (!answered && input == Input.EXPIRING_UPSERTS) {
         continue; // It is refused.
       }
-      String text =
-          input.settings
-              + """
-              CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, g INT, h INT, v INT NOT NULL) WITH (%s);
-              CREATE TABLE u LIKE t;
-              CREATE TABLE o (id INT PRIMARY KEY NOT ENFORCED, v INT NOT NULL) WITH (%s%s);
-              INSERT INTO o %s
-              """
-                  .formatted(
-                      input.options, UPSERTS, answered ? ", 'sink.shared' = 'false'" : "", shape);
+      String text = text(input, shape, answered);
       SqlScript script = SqlScript.of("SET 'reprise.plan-version' = '3';" + text);
       SqlScript earlier = SqlScript.of(text, 2);
       for (Start start : Start.values()) {
@@ -162,6 +154,29 @@ class DividedTablesModelTest {
         }
       }
     }
+  }
+
+  /** A join's other side may change before the retraction of a row that has left it comes. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void soItDoesIfAnInsertJoins(int seed) throws IOException {
+    var shape =
+        new Shape(
+            "SELECT t.id, t.v FROM t JOIN t other ON other.id = t.id WHERE t.g = 0" + AND + B,
+            it -> it.g < 2 ? Stream.of(it.v) : Stream.of());
+    SqlScript script = SqlScript.of(text(Input.TOPIC, shape, false));
+    new Trial(Input.TOPIC, shape, seed).run(Start.BEGINNING, script, script);
+  }
+
+  private static String text(Input input, Shape shape, boolean answered) {
+    return input.settings
+        + """
+        CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, g INT, h INT, v INT NOT NULL) WITH (%s);
+        CREATE TABLE u LIKE t;
+        CREATE TABLE o (id INT PRIMARY KEY NOT ENFORCED, v INT NOT NULL) WITH (%s%s);
+        INSERT INTO o %s
+        """
+            .formatted(input.options, UPSERTS, answered ? ", 'sink.shared' = 'false'" : "", shape);
   }
 
   private static final class Trial {

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.fixtures.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.engine.graph.PipelineCode;
@@ -90,6 +91,20 @@ class JoinRenewalsTest {
       assertThat(test.lines("result")).containsExactly("+I[1, 4]");
       test.advanceClock(Duration.ofSeconds(5)).sendLines("t", "3,5\n");
       assertThat(test.lines("result")).containsExactly("+I[1, 4]");
+    }
+  }
+
+  /** The pair's rows expire at 16 s, and its copy in the second join gets until 32 s. */
+  @Test
+  void aRowThatReturnsInThatTimeShouldBeJoinedOnce() throws IOException {
+    String script = Files.readString(Path.of("src/test/resources/expiring-by-0.6.0.sql"));
+    try (var old = PipelineCode.load(Path.of("src/test/resources/expiring-by-0.6.0.jar"));
+        var test = TestPipeline.of(old)) {
+      test.sendLines("t", "1,2\n2,3\n").run().upgrade(SqlScript.of(script));
+      test.advanceClock(Duration.ofSeconds(24)).sendLines("t", "1,2\n2,3\n").run();
+      List<String> lines = test.sendLines("t", "3,4\n").lines("result");
+      assertThat(lines).containsOnly("+I[1, 4]");
+      KnownBug.breaks(() -> assertThat(lines).hasSize(1));
     }
   }
 

@@ -1,5 +1,10 @@
 package dev.reprise.sql.compile;
 
+import dev.reprise.fixtures.KnownBug;
+import static java.util.Objects.requireNonNull;
+import dev.reprise.formats.table.StagedRows;
+import dev.reprise.store.manifest.OutputRows;
+import dev.reprise.engine.graph.Dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -93,6 +98,50 @@ class UpsertOutputsTest {
     String script = "CREATE TABLE t (id INT) WITH (%s); SELECT * FROM t".formatted(FOLDER);
     assertThat(SqlCompiler.compile(script, dir.resolve("t.jar")).inputs().get("t"))
         .contains("serial=true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aLakeGetsColumnsThatAreNotNullAsRequiredOnes(int planVersion) {
+    String script =
+        """
+        CREATE TABLE t (id INT PRIMARY KEY NOT ENFORCED, n INT) WITH (%s);
+        CREATE TABLE o (id INT PRIMARY KEY NOT ENFORCED, n INT NOT NULL, day DATE NOT NULL, note STRING)
+          WITH ('connector' = 'iceberg', 'uri' = 'http://catalog.invalid');
+        INSERT INTO o SELECT id, n, IF(n > 0, DATE '2027-01-01', NULL), 'x' FROM t
+        """;
+    SqlScript compiled = SqlScript.of(script.formatted(UPSERTS), planVersion);
+    OutputRows rows = Dataflow.of(compiled.get(), Map.of()).plan(1, Map.of()).rowsOf("o");
+    assertThat(requireNonNull(StagedRows.schemaOf(rows)).columns())
+        .extracting(it -> it.nullable())
+        .containsExactly(planVersion < 3, planVersion < 3, planVersion < 3, true);
+    try (var test = TestPipeline.of(compiled)) {
+      assertThat(test.send("t", upsert(1, 10), upsert(1, null)).messages("o")).hasSize(2);
+    }
+  }
+
+  @Test
+  void anOperatorThatMergesInsertsGivesNoPartialResults() {
+    String script =
+        TABLES.formatted(UPSERTS, UPSERTS)
+            + "INSERT INTO o SELECT id, n, 'a' FROM t WHERE n = 1;"
+            + "INSERT INTO o SELECT id, n, 'b' FROM t WHERE n = 2";
+    Dataflow code = Dataflow.of(SqlScript.of(script).get(), Map.of());
+    assertThat(code.onlyPassesRowsOn("o-merge-of-2")).isTrue();
+    assertThat(code.onlyPassesRowsOn("o-filter")).isFalse();
+  }
+
+  @Test
+  void aJoinOnTheKeyShouldSendNoTombstoneForAnUpdate() {
+    String script =
+        TABLES.formatted(UPSERTS, UPSERTS)
+            + "INSERT INTO o SELECT t.id, u.n, 'x' FROM t JOIN u ON t.id = u.id";
+    try (var test = TestPipeline.of(SqlScript.of(script))) {
+      test.send("t", upsert(1, 10)).send("u", upsert(1, 5)).run().send("u", upsert(1, 6));
+      List<Message> written = test.messages("o");
+      assertThat(text(written.getLast())).contains("\"n\":6");
+      KnownBug.breaks(() -> assertThat(written).allMatch(it -> it.value() != null));
+    }
   }
 
   @Test

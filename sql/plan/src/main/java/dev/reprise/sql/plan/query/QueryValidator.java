@@ -106,7 +106,7 @@ final class QueryValidator extends SqlValidatorImpl {
           && types.stream().anyMatch(SqlTypeUtil::isExactNumeric)) {
         throw new SqlRefused(
             Place.of(join),
-            name + " is text on one side of the join and a number on the other; compare them with ON");
+            name + " is text on one side of the join and a number on the other; cast one, or compare them with ON");
       }
     }
   }
