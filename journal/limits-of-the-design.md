@@ -181,3 +181,9 @@ It is not enough that the link still carries state and output, which are S bytes
 So such a recorder logs at most 3S/L a second. S is a few kB for a pipeline that reads much and writes little, which could then not be recorded even on a healthy store.
 
 The proof shows that a least rate is needed, and not which. That ours is 200 kB/s, or a 20th of the logs' rate, is a choice. It does not depend on the length of an epoch. A directory store gets each object whole, so its disk must write one, usually of 128 KiB, in two epochs.
+
+The argument does not cover a store whose writes are slow while its reads are quick. A sender could read all the time, and so notice a narrow link long before a write would show it. That is [an open bug](upload-budget.md#what-the-fourth-landing-left-open).
+
+## Deleted keys of a folder
+
+Nobody but its author has checked this. A file of any age may still arrive, and only a key's last change says that the row in it is older than the deletion. A lifetime could drop that change, but a late or slowly read file would then bring the row back in silence, which is worse than state that grows.

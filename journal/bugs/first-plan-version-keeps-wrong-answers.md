@@ -14,6 +14,8 @@
 
 **Cost.** A time for each key of a folder of changes. The comparison with Flink lost its four questions about numbers that wrap, since no script does that now.
 
-**Later.** The check of files [became a filter](repeated-file-stopped-plan-version-1.md). `CutValues` stops versions 1 and 2 at four more wrong answers, each only where it strikes: text whose lost fraction decides a comparison, a default of `LAG` that is cut, part of a millisecond in `TIMESTAMPADD`, and at version 1 a time with too many digits in a key. They can't give the right answer, since stored rows would then not match their retractions. `queries.sql` and `formats.sql` have the cases.
+**Later.** The check of files [became a filter](repeated-file-stopped-plan-version-1.md). `CutValues` stops versions 1 and 2 at three more wrong answers, each only where it strikes: text whose lost fraction decides a comparison, a default of `LAG` that is cut, and part of a millisecond in `TIMESTAMPADD`. They can't give the right answer, since stored rows would then not match their retractions. `queries.sql` has the cases.
 
-**Left.** A `BIGINT` sum that has wrapped already looks like any other. A CSV header, a deletion in a temporal join, an empty aggregate of the user's own, and Parquet's text as bytes still need version 2, and don't stop. We did not try the last three.
+We also stopped version 1 at a time with too many digits in a key, and took that out again. It halts a script whose times never collide, and a column of event time can't be declared with more digits, so such a script had no way on.
+
+**Left.** A `BIGINT` sum that has wrapped already looks like any other. A CSV header, such a time, a deletion in a temporal join, an empty aggregate of the user's own, and Parquet's text as bytes still need version 2, and don't stop. We did not try the last three.

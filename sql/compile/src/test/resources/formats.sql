@@ -201,7 +201,7 @@ SELECT COUNT(DISTINCT ts) FROM t;
 -- plan version 1
 -- in: 2027-01-01 00:00:00.1234
 -- in: 2027-01-01 00:00:00.1235
---> fails: a time has more digits than its column, so two that print alike would be two keys; move the script to the newest plan version, or declare it with more
+--> [2]
 
 CREATE TABLE t (ts TIMESTAMP(3) PRIMARY KEY NOT ENFORCED) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'csv', 'csv.ignore-parse-errors' = 'true');
 SELECT * FROM t;

@@ -1,7 +1,5 @@
 package dev.reprise.sql.compile.flow;
 
-import dev.reprise.sql.compile.code.CastCode;
-import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -74,16 +72,6 @@ public final class RowKey {
 
   /** Keys are compared by their bytes, so -0.0 must become 0.0. */
   public static JavaValue canonical(JavaSource source, JavaValue value) {
-    if (!source.follows(PlanRule.TIMES_ARE_CUT)
-        && SqlTypes.isTimestamp(value.type())
-        && value.type().getPrecision() < SqlTypes.MAX_TIMESTAMP_PRECISION) {
-      return source.strict(
-          value,
-          it ->
-              new JavaValue(
-                  "CutValues.inKey(%s, %s)".formatted(it, CastCode.limit(source, it, it.type())),
-                  it.type()));
-    }
     return SqlTypeUtil.isApproximateNumeric(value.type())
         ? source.strict(value, it -> new JavaValue(it + " + 0", it.type()))
         : value;

@@ -41,16 +41,6 @@ public final class CutValues {
     return true;
   }
 
-  /** A time in a key, which must have no more digits than its type. */
-  public static long inKey(long read, long cut) {
-    if (read != cut) {
-      throw stop(
-          "a time has more digits than its column, so two that print alike would be two keys",
-          "declare it with more");
-    }
-    return cut;
-  }
-
   private static IllegalArgumentException stop(String fault, String remedy) {
     return new IllegalArgumentException(
         "%s; move the script to the newest plan version, or %s".formatted(fault, remedy));
