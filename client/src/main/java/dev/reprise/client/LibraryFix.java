@@ -32,7 +32,10 @@ enum LibraryFix {
       "the deletion of a row from before the script's start reaches a keyed output"),
   CHANGES_ARE_READ_IN_ORDER(
       Library.SQL, 3, "a folder of changes with no primary key is read one file after another"),
-  FIRST_PLAN_STOPS(Library.SQL, 3, "earlier plan versions stop at an overflow or a value that is cut, and order files by time"),
+  FIRST_PLAN_STOPS(
+      Library.SQL,
+      3,
+      "earlier plan versions stop at an overflow or a value that is cut, and order files by time"),
   LOOKUPS_KEEP_MATCHES(Library.SQL, 3, "a lookup keeps a row that its table spells otherwise"),
   VALUES_OF_0_8(
       Library.SQL, 3, "SPLIT of an empty text is empty, and an aggregate drops retracted bytes");

@@ -1,8 +1,8 @@
 package dev.reprise.client;
 
-import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.runtime.planning.UpgradeCheck;
+import dev.reprise.store.manifest.CodeFile;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
@@ -121,7 +121,8 @@ final class StateChecks {
     upgrade.start.snapshots().forEach(it -> carriedOn.add(it.operator()));
     upgrade.change.kept().forEach(carriedOn::remove);
     String refusal =
-        new UncomparedEdits(was, ran.plan(), is, plan).refusal(script.details(), carriedOn::contains);
+        new UncomparedEdits(was, ran.plan(), is, plan)
+            .refusal(script.details(), carriedOn::contains);
     if (refusal != null) {
       throw new IllegalArgumentException(refusal);
     }

@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record UncomparedEdits(CodeFile was, Plan before, CodeFile is, Plan after) {
   /** Null if there is none. {@code carriesOn} says which operators keep their state unvouched. */
-  public @Nullable String refusal(Map<String, Set<Scripted.Detail>> details, Predicate<String> carriesOn) {
+  public @Nullable String refusal(
+      Map<String, Set<Scripted.Detail>> details, Predicate<String> carriesOn) {
     if (!was.isScript() || was.notesDetails() || was.sourceDigest().equals(is.sourceDigest())) {
       return null;
     }
     for (var operator : new TreeMap<>(details).entrySet()) {
       for (Scripted.Detail detail : new TreeSet<>(operator.getValue())) {
-        if (carriesOn.test(operator.getKey()) && (detail != Scripted.Detail.PLACES || movesColumns())) {
+        if (carriesOn.test(operator.getKey())
+            && (detail != Scripted.Detail.PLACES || movesColumns())) {
           return ("the state of %1$s depends on %2$s, which the release that compiled the running"
                   + " script did not note, so the edit can't be checked. Upgrade to the running"
                   + " script's own text first. To keep the state unchecked, add --keep-state %1$s")

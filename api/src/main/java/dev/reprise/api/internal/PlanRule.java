@@ -21,7 +21,8 @@ public enum PlanRule {
       2, "an update that passes a filter is no longer written as a deletion first"),
 
   /** A folder of changes with a primary key. Each key's last change is kept, with its time. */
-  TIMES_ORDER_FILES(2, "a change's place in the database's log counts for more than the name of its file"),
+  TIMES_ORDER_FILES(
+      2, "a change's place in the database's log counts for more than the name of its file"),
 
   /** It puts the time in the folder's URL, which release 0.6.0 would refuse. */
   MONITOR_INTERVAL(

@@ -219,7 +219,8 @@ final class PipelineOutline {
   String detailsCode(Function<String, List<Scripted.Detail>> details) {
     List<String> entries = new ArrayList<>();
     exactMeanings.forEach((operator, meaning) -> {
-      List<String> all = details.apply(meaning).stream().map(it -> "Scripted.Detail." + it).toList();
+      List<String> all =
+          details.apply(meaning).stream().map(it -> "Scripted.Detail." + it).toList();
       if (!all.isEmpty()) {
         entries.add("Map.entry(%s, Set.of(%s))".formatted(quote(operator), JavaSource.list(all)));
       }

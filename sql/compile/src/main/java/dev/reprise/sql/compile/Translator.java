@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.sql.compile.stateful.PassingTotals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -16,6 +15,7 @@ import dev.reprise.sql.compile.flow.RowFlow;
 import dev.reprise.sql.compile.flow.RowKey;
 import dev.reprise.sql.compile.flow.TimeRole;
 import dev.reprise.sql.compile.flow.Translation;
+import dev.reprise.sql.compile.stateful.PassingTotals;
 import dev.reprise.sql.compile.stateful.Reordering;
 import dev.reprise.sql.compile.stateful.StatefulSteps;
 import dev.reprise.sql.compile.tables.ReadTimes;

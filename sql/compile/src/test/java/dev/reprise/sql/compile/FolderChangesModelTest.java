@@ -125,8 +125,13 @@ class FolderChangesModelTest {
       test.send("t", 1, List.of(put.apply(1, 1L))).run();
       assertThat(test.lines("result")).containsExactly("+I[1, 2]");
       test.send("t", 1, List.of(put.apply((int) time, time))).finish();
-      assertThat(ScriptCasesTest.folded(test.lines("result"))).containsExactly("[1, " + latest + "]");
-      assertThat(test.lines("o")).noneMatch(it -> it.contains("\"v\":1")).last().asString().contains("\"v\":" + latest);
+      assertThat(ScriptCasesTest.folded(test.lines("result")))
+          .containsExactly("[1, " + latest + "]");
+      assertThat(test.lines("o"))
+          .noneMatch(it -> it.contains("\"v\":1"))
+          .last()
+          .asString()
+          .contains("\"v\":" + latest);
     }
   }
 

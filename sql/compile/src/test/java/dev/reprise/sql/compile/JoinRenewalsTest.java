@@ -1,9 +1,9 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.fixtures.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.fixtures.KnownBug;
 import dev.reprise.junit.TestPipeline;
 import java.io.IOException;
 import java.nio.file.Files;

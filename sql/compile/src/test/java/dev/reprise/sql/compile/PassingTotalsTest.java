@@ -57,7 +57,8 @@ class PassingTotalsTest {
         """;
     String change = "{\"op\":\"%s\",\"%s\":{\"k\":1,\"n\":%d}}\n";
     try (var test = TestPipeline.of(SqlScript.of(TABLES + script)).parallelism(1)) {
-      test.sendLines("c", change.formatted("c", "after", 5) + change.formatted("c", "after", 0)).run();
+      test.sendLines("c", change.formatted("c", "after", 5) + change.formatted("c", "after", 0))
+          .run();
       test.sendLines("c", change.formatted("d", "before", 5) + change.formatted("d", "before", 0));
       assertThat(test.finish().messages("o")).hasSize(2).last().extracting(Message::value).isNull();
     }

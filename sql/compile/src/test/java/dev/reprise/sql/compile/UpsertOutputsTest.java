@@ -1,16 +1,16 @@
 package dev.reprise.sql.compile;
 
-import dev.reprise.fixtures.KnownBug;
-import static java.util.Objects.requireNonNull;
-import dev.reprise.formats.table.StagedRows;
-import dev.reprise.store.manifest.OutputRows;
-import dev.reprise.engine.graph.Dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Message;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.fixtures.KnownBug;
+import dev.reprise.formats.table.StagedRows;
 import dev.reprise.junit.TestPipeline;
+import dev.reprise.store.manifest.OutputRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

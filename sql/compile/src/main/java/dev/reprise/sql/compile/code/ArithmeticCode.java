@@ -1,10 +1,10 @@
 package dev.reprise.sql.compile.code;
 
-import java.util.ArrayList;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.ImplicitCasts;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -160,7 +160,8 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
   JavaValue compare(String sign, List<JavaValue> operands) {
     int text = SqlTypeUtil.isCharacter(operands.getFirst().type()) ? 0 : 1;
     RelDataType number = operands.get(1 - text).type();
-    if (!SqlTypeUtil.isCharacter(operands.get(text).type()) || !SqlTypeUtil.isExactNumeric(number)) {
+    if (!SqlTypeUtil.isCharacter(operands.get(text).type())
+        || !SqlTypeUtil.isExactNumeric(number)) {
       return compareCast(sign, operands);
     }
     return source.strict(

@@ -270,7 +270,9 @@ public final class ExpressionCode {
           throw SqlRefused.unsupported(Place.UNKNOWN, name + " outside a SELECT list or a WHERE");
       case "CHECKED" ->
           source.call(
-              List.of(values.getFirst(), source.boxed(values.getLast())), _ -> false, List::getFirst);
+              List.of(values.getFirst(), source.boxed(values.getLast())),
+              _ -> false,
+              List::getFirst);
       case "WHOLE_MILLIS" ->
           source.strict(
               values,

@@ -230,9 +230,7 @@ record AggregateFunctions(
     totals.statement(
         "%s = Accumulators.recent(%1$s, %s, %d)".formatted(values, value(), offset + 1));
     JavaValue otherwise =
-        arguments.size() < 3
-            ? t.source().nullOf(type())
-            : defaultOfLag(arguments.get(2));
+        arguments.size() < 3 ? t.source().nullOf(type()) : defaultOfLag(arguments.get(2));
     return () ->
         t.casts()
             .cast(

@@ -1,8 +1,8 @@
 package dev.reprise.sql.compile.stateful;
 
-import dev.reprise.api.internal.PlanRule;
 import static java.util.stream.Collectors.joining;
 
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.flow.DatedCode;

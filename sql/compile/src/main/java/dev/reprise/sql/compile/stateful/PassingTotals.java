@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.stateful;
 
-import org.apache.calcite.rex.RexUtil;
 import dev.reprise.sql.compile.code.ExpressionCode;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.RowClass;
@@ -14,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
@@ -50,7 +50,8 @@ public record PassingTotals(List<PlanStep.Calc> steps) {
         && !Rex.used(List.of(call)).tailSet(keys).isEmpty()
         && !(call.isA(SqlKind.CAST)
             && (RexUtil.isLosslessCast(call)
-                || (step.condition().isAlwaysTrue() && Rex.column(call.getOperands().getFirst()) >= 0)));
+                || (step.condition().isAlwaysTrue()
+                    && Rex.column(call.getOperands().getFirst()) >= 0)));
   }
 
   /** The code of a result that is null if the arithmetic fails for it. */
@@ -68,7 +69,8 @@ public record PassingTotals(List<PlanStep.Calc> steps) {
         t.source()
             .member(
                 "next",
-                "private Object #(%s r) { return new Object[] {%s}; }".formatted(row.name(), tries));
+                "private Object #(%s r) { return new Object[] {%s}; }"
+                    .formatted(row.name(), tries));
     return "GroupAggregate.<%s>unlessFailing(%s, this::%s)".formatted(row.name(), result, method);
   }
 

@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.Scripted;
@@ -25,6 +24,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One table as an input, which all of its scans share. */
 public final class TableReader {

@@ -198,13 +198,15 @@ public final class TableWriter {
         TableConnectors.nameOf(options).equals("iceberg")
             && source.follows(PlanRule.LAKE_COLUMNS_ARE_REQUIRED);
     var wire =
-        new WireRecord(source, new RowTableFormat(source), layout.value(), NeededFields.ALL, required);
+        new WireRecord(
+            source, new RowTableFormat(source), layout.value(), NeededFields.ALL, required);
     List<JavaValue> values = new ArrayList<>(values(rows, layout.value()));
     for (int i = 0; required && i < values.size(); i++) {
       JavaValue value = values.get(i);
       // Only a deletion can lack such a value by now.
       if (value.isNullable() && !layout.value().get(i).type().isNullable()) {
-        String blank = translation.expressions(List.of()).blank(SqlTypes.nullable(value.type(), false));
+        String blank =
+            translation.expressions(List.of()).blank(SqlTypes.nullable(value.type(), false));
         values.set(
             i, JavaValue.notNull("(%s == null ? %s : %1$s)".formatted(value, blank), value.type()));
       }
@@ -212,8 +214,7 @@ public final class TableWriter {
     var format =
         new StringBuilder(
             "Format.rows(%s, (%s r) -> %s)"
-                .formatted(
-                    wire.row.token(), rows.row().name(), wire.write(values)));
+                .formatted(wire.row.token(), rows.row().name(), wire.write(values)));
     layout.value().forEach(it -> format.append(RowTableFormat.decimals(it.name(), it.type())));
     if (takesUpserts()) {
       List<String> key =

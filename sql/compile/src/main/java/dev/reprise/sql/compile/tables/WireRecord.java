@@ -1,6 +1,5 @@
 package dev.reprise.sql.compile.tables;
 
-import java.util.ArrayList;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.NestedCode;
@@ -9,6 +8,7 @@ import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
@@ -31,7 +31,11 @@ final class WireRecord {
 
   /** {@code required} is whether a column that is NOT NULL is so in the record too. */
   WireRecord(
-      JavaSource source, TableFormat format, List<Field> columns, NeededFields needed, boolean required) {
+      JavaSource source,
+      TableFormat format,
+      List<Field> columns,
+      NeededFields needed,
+      boolean required) {
     this.source = source;
     this.format = format;
     this.columns = columns;

@@ -1,24 +1,24 @@
 package dev.reprise.sql.plan.functions;
 
-import org.apache.calcite.rex.RexSubQuery;
-import org.apache.calcite.rex.RexUtil;
-import org.apache.calcite.rex.RexOver;
-import java.util.Objects;
-import dev.reprise.sql.plan.steps.Rex;
-import java.math.BigDecimal;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.PlanRule;
+import dev.reprise.sql.plan.steps.Rex;
 import dev.reprise.sql.plan.types.SqlTypes;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexOver;
+import org.apache.calcite.rex.RexSubQuery;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlBasicFunction;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;

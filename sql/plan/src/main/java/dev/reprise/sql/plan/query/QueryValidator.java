@@ -1,26 +1,27 @@
 package dev.reprise.sql.plan.query;
 
-import dev.reprise.sql.plan.syntax.SqlRefused;
-import dev.reprise.sql.plan.syntax.Place;
-import org.apache.calcite.rel.type.RelDataTypeField;
-import org.apache.calcite.sql.SqlJoin;
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.util.List;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.plan.functions.FlinkOperators;
+import dev.reprise.sql.plan.syntax.Place;
 import dev.reprise.sql.plan.syntax.QueryParser;
+import dev.reprise.sql.plan.syntax.SqlRefused;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.config.NullCollation;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -106,7 +107,9 @@ final class QueryValidator extends SqlValidatorImpl {
           && types.stream().anyMatch(SqlTypeUtil::isExactNumeric)) {
         throw new SqlRefused(
             Place.of(join),
-            name + " is text on one side of the join and a number on the other; cast one, or compare them with ON");
+            name
+                + " is text on one side of the join and a number on the other; cast one, or compare"
+                + " them with ON");
       }
     }
   }

@@ -37,7 +37,8 @@ record WideOperands(Function<SqlNode, RelDataType> types) {
   /** If the call compares text with an exact number, makes both decimals. */
   void ofComparison(SqlCall call) {
     if (!call.isA(SqlKind.BINARY_COMPARISON)
-        && !List.of(SqlKind.IN, SqlKind.NOT_IN, SqlKind.BETWEEN, SqlKind.SOME, SqlKind.ALL).contains(call.getKind())) {
+        && !List.of(SqlKind.IN, SqlKind.NOT_IN, SqlKind.BETWEEN, SqlKind.SOME, SqlKind.ALL)
+            .contains(call.getKind())) {
       return;
     }
     List<List<Compared>> rows = new ArrayList<>();

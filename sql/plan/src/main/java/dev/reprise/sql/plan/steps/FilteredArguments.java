@@ -1,10 +1,10 @@
 package dev.reprise.sql.plan.steps;
 
-import org.apache.calcite.rex.RexInputRef;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
@@ -70,7 +70,8 @@ public final class FilteredArguments {
             calc.input(),
             calc.condition(),
             PlanStep.concat(
-                Rex.columns(calc.input().fields()), drawn.stream().map(calc.values()::get).toList()),
+                Rex.columns(calc.input().fields()),
+                drawn.stream().map(calc.values()::get).toList()),
             PlanStep.concat(
                 Calcs.names(calc.input()), drawn.stream().map(calc.names()::get).toList()));
     return new PlanStep.Calc(calc.origin(), first, Rex.TRUE, List.copyOf(values), calc.names());

@@ -1,9 +1,5 @@
 package dev.reprise.sql.plan.steps;
 
-import org.apache.calcite.plan.Strong;
-import java.util.function.Supplier;
-import org.apache.calcite.sql.SqlSpecialOperator;
-import org.apache.calcite.sql.SqlOperator;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.sql.plan.types.SqlTypes;
@@ -14,9 +10,11 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.plan.Strong;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexFieldAccess;
@@ -27,6 +25,8 @@ import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlBinaryOperator;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlSpecialOperator;
 import org.apache.calcite.sql.type.SqlTypeFamily;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
@@ -38,7 +38,7 @@ public final class Rex {
    * Its first operand. The second is computed only because it may stop the script, and means
    * nothing to an upgrade.
    */
-  public static final SqlOperator CHECKED = 
+  public static final SqlOperator CHECKED =
       new SqlSpecialOperator("CHECKED", SqlKind.OTHER) {
         /** Outer joins are planned by what is NULL for NULLs. */
         @Override
@@ -134,7 +134,9 @@ public final class Rex {
       case RexFieldAccess access ->
           text(access.getReferenceExpr(), column) + "." + access.getField().getName();
       case RexLiteral literal -> text(literal);
-      case RexCall call when call.getOperator().equals(FilteredArguments.IF_COUNTED) || call.getOperator().equals(CHECKED) ->
+      case RexCall call
+          when call.getOperator().equals(FilteredArguments.IF_COUNTED)
+              || call.getOperator().equals(CHECKED) ->
           text(call.getOperands().getFirst(), column);
       case RexCall call -> {
         List<String> operands = call.getOperands().stream().map(it -> text(it, column)).toList();

@@ -1,14 +1,13 @@
 package dev.reprise.sql.runtime.operators;
 
-import dev.reprise.api.MapState;
-import dev.reprise.api.Flow;
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.MapState;
 import dev.reprise.api.SortedMapState;
 import dev.reprise.api.StateField;
 import dev.reprise.api.internal.CurrentPartition;
-import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.Weighted;
 import java.util.Map;
 import java.util.function.Function;

@@ -1,12 +1,12 @@
 package dev.reprise.sql.runtime.operators;
 
-import java.util.function.Function;
 import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.RowKind;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** GROUP BY with no window: each key's result is replaced whenever it changes. */
