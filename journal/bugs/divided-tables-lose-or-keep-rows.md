@@ -27,6 +27,11 @@
 
 The model then found three faults in the fix. Two came from a union whose branches read different columns, in which a late retraction took back the other branch's equal row. Exact inputs now share one scan, and otherwise the union's operator does not expire. The third was a merge that expired while a union before it lived on.
 
-**Cost.** A shuffle and a copy of each row, for INSERTs into one table that read a common table or filter changes. In two shapes that copy outlasts the lifetime. A script whose other INSERT used to silence a doubt now asks. Two pipelines pass only by a refusal, which does not see `reprise sql`, another store or another program.
+**Cost.** A shuffle and a copy of each row, for INSERTs into one table that read a common table, if an update can take a row out of one of them. In two shapes that copy outlasts the lifetime. A script whose other INSERT used to silence a doubt now asks. Two pipelines pass only by a refusal, which does not see `reprise sql`, another store or another program.
 
 **What the merge can't know.** It has only the rows that have changed since the move, or within the lifetime. That matters if two INSERTs give one key at once, or if one has a join, a total or a union, in which case the move asks for `--keep-state`.
+
+**A fault of the fix.** An independent tester, a model, found that the merge shows the row that reaches it last, where the contest of keys shows the one that was read last. Two deduplications of one folder left a third of their keys with the older row. INSERTs that no update can take a row out of are no longer merged, and `SharedKeysTest` checks that they compete as before.
+If one can lose rows, and two give a key at once, [the older row can still win](../../faults/known/sql/merged-inserts-let-an-older-row-win.sh). No operator sees a reading position, since no log has one. Without the merge such a script loses rows, which is worse. Writing each row both directly and through the merge would restore the contest, but double the output.
+
+The same tester asked that a finished pipeline not bar the next. It must: the first case of this bug has two bounded scripts that read the same files one after the other.

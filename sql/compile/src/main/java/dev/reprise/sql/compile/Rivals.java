@@ -46,15 +46,16 @@ record Rivals(List<InsertPlan> inserts) {
 
   /**
    * The INSERTs whose rows one operator must merge with this one's, among them itself. They are all
-   * those of its output, if an update may take a row from one to another.
+   * those of its output, if an update may take a row from one to another. Otherwise reading
+   * positions decide between them, which no operator can see.
    */
   List<InsertPlan> mergedWith(InsertPlan insert) {
     List<InsertPlan> all =
         inserts.stream().filter(it -> it.target().equals(insert.target())).toList();
     List<Table> read = all.stream().flatMap(it -> tablesOf(it.query()).distinct()).toList();
     return insert.settings().follows(PlanRule.ROWS_MOVE_BETWEEN_INSERTS)
-            && (Set.copyOf(read).size() < read.size()
-                || all.stream().anyMatch(it -> !filtered(it.query()).isEmpty()))
+            && Set.copyOf(read).size() < read.size()
+            && all.stream().anyMatch(LeavingRows::mayLeave)
         ? all
         : List.of(insert);
   }

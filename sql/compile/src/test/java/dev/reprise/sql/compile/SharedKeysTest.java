@@ -38,6 +38,8 @@ class SharedKeysTest {
           4 | true  | INSERT INTO names SELECT name, SUM(v) FROM t GROUP BY name
           4 | false | INSERT INTO topic SELECT name, SUM(v) FROM t GROUP BY name
           4 | true  | INSERT INTO events SELECT name, v FROM t
+          4 | true  | INSERT INTO ids SELECT id, SUM(v) FROM t WHERE v = 1 GROUP BY id; INSERT INTO ids SELECT id, MAX(v) FROM t WHERE v = 2 GROUP BY id
+          4 | false | INSERT INTO ids SELECT id, SUM(v) FROM t GROUP BY id HAVING SUM(v) > 9; INSERT INTO ids SELECT id, 0 FROM t GROUP BY id HAVING SUM(v) <= 9
           1 | true  | EXECUTE STATEMENT SET BEGIN INSERT INTO ids SELECT id, SUM(v) FROM t GROUP BY id; INSERT INTO ids SELECT id, v FROM t; END
           """)
   void aScriptPaysOnlyWhereItsPlanProvesNothing(int tasks, boolean shared, String insert) {

@@ -40,7 +40,7 @@ public final class Rex {
    */
   public static final SqlOperator CHECKED =
       new SqlSpecialOperator("CHECKED", SqlKind.OTHER) {
-        /** Outer joins are planned by what is NULL for NULLs. */
+        // Outer joins are planned by what is NULL for NULLs.
         @Override
         public Supplier<Strong.Policy> getStrongPolicyInference() {
           return () -> Strong.Policy.ANY;
