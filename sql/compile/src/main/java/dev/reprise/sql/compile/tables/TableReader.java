@@ -139,6 +139,8 @@ public final class TableReader {
   }
 
   /**
+   * The rows of a scan.
+   *
    * @param upserts whether the consumer keeps only the latest row of each primary key
    * @param sorter as for {@link #withoutOvertaken}
    */
