@@ -109,7 +109,8 @@ class UpsertOutputsTest {
         CREATE TABLE o (id INT PRIMARY KEY NOT ENFORCED, n INT NOT NULL, day DATE NOT NULL, note STRING)
           WITH ('connector' = 'iceberg', 'uri' = 'http://catalog.invalid');
         INSERT INTO o SELECT id, n, IF(n > 0, DATE '2027-01-01', NULL), 'x' FROM t
-        """.formatted(UPSERTS);
+        """
+            .formatted(UPSERTS);
     SqlScript compiled = SqlScript.of(script, planVersion);
     OutputRows rows = Dataflow.of(compiled.get(), Map.of()).plan(1, Map.of()).rowsOf("o");
     assertThat(requireNonNull(StagedRows.schemaOf(rows)).columns())
