@@ -41,20 +41,24 @@ final class ScriptKeys {
     return key.getFullName().startsWith("script.Script");
   }
 
-  /**
-   * The ways to read what was typed for a script's key. A row, an array or a map has none where the
-   * key has only its digest, which depends on types that the plan lacks.
-   */
+  /** The ways to read what was typed for a script's key. */
   static List<String> readingsOf(String text, Schema key) {
-    JsonNode typed = Trees.of(text);
     if (text.equals("null") && key.getFields().size() == 1) {
       String column = Shape.of(key).member(0).jsonName();
       return List.of(text, JsonNodeFactory.instance.objectNode().putNull(column).toString());
     }
+    return List.of(text);
+  }
+
+  /**
+   * Whether what was typed may be a row, an array or a map of which the key has only the digest.
+   * That depends on types that the plan lacks.
+   */
+  static boolean mayBeDigested(String text, Schema key) {
+    JsonNode typed = Trees.of(text);
     Map<String, Shape> columns = new LinkedHashMap<>();
     Shape.of(key).members().forEach(it -> columns.put(it.jsonName(), it.shape()));
-    boolean digested =
-        typed.isArray()
+    return typed.isArray()
             ? columns.values().stream().allMatch(ScriptKeys::isText)
             : typed.properties().stream()
                 .anyMatch(it -> {
@@ -63,7 +67,6 @@ final class ScriptKeys {
                       ? columns.keySet().stream().noneMatch(typed::has)
                       : it.getValue().isContainerNode() && isText(column);
                 });
-    return digested ? List.of() : List.of(text);
   }
 
   private static boolean isText(Shape column) {

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A key as a person gave it: a string as it is or in quotes, or anything else as JSON. */
 public record TypedKey(String text) {
+  private static final String ONLY_A_DIGEST =
+      "A script keeps only a digest of a ROW, an ARRAY or a MAP in a key, so give that as `reprise"
+          + " state scan` shows it, or look for the value with `reprise find --field`";
+
   /** Its bytes in an operator. Text in quotes may be either of two strings, with JSON's first. */
   public List<byte[]> in(Plan.Operator operator) {
     List<byte[]> keys = new ArrayList<>();
@@ -104,10 +108,25 @@ public record TypedKey(String text) {
                               it.keySchema() != null
                                   && ScriptKeys.isOfAScript(
                                       new Schema.Parser().parse(it.keySchema())))
-                      ? ". A script keeps only a digest of a ROW, an ARRAY or a MAP in a key, so"
-                          + " give that as `reprise state scan` shows it, or look for the value"
-                          + " with `reprise find --field`"
+                      ? ". " + ONLY_A_DIGEST
                       : ""));
+    }
+  }
+
+  /** For a key that was not found: refuses it if it may be there all the same, as a digest. */
+  public void checkAbsence(List<Plan> plans, @Nullable String operator) {
+    for (Plan plan : plans) {
+      for (Plan.Operator each : plan.operators()) {
+        if (each.keySchema() != null && isNamed(operator, plan, each)) {
+          Schema schema = new Schema.Parser().parse(each.keySchema());
+          if (ScriptKeys.isOfAScript(schema)
+              && ScriptKeys.mayBeDigested(text, schema)
+              && !in(each).isEmpty()) {
+            throw new IllegalArgumentException(
+                "%s was not found as a text. %s".formatted(text, ONLY_A_DIGEST));
+          }
+        }
+      }
     }
   }
 

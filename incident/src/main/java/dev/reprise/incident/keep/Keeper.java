@@ -33,7 +33,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -237,8 +236,9 @@ public final class Keeper {
                 fixedJar,
                 options.disguised,
                 new UserData(List.of(shrinker.buggy(), shrinker.fixed()), scratch));
-        shrunk = disguise(shrinker, shrunk, pseudonymiser);
-        textsLeft = pseudonymiser.textsLeft();
+        Disguised hidden = Disguised.of(shrinker, shrunk, pseudonymiser);
+        shrunk = hidden.test();
+        textsLeft = hidden.by().textsLeft();
       }
       if (fixedJar != null && !(options.parameters.isEmpty() && given.withheld().isEmpty())) {
         shrunk = shrinker.failingOn(given.givenTo(buggy), shrunk);
@@ -271,37 +271,6 @@ public final class Keeper {
             scratch);
       }
     }
-  }
-
-  /** A bug may depend on the very values that are replaced, so the test is confirmed again. */
-  private static Shrinker.Shrunk disguise(
-      Shrinker shrinker, Shrinker.Shrunk plain, Pseudonymiser pseudonymiser)
-      throws IOException, CannotVerify {
-    Scratch scratch = shrinker.scratch();
-    SecondStep second = plain.second();
-
-    SecondStep hidden =
-        second == null
-            ? null
-            : SecondStep.of(pseudonymiser.apply(second.file(), null), shrinker.fixed(), scratch);
-    Shrinker.Shrunk shrunk =
-        shrinker.tells(pseudonymiser.apply(plain.file(), shrinker.buggy()), hidden);
-    if (shrunk == null
-        || (second != null && hidden != null && !second.hasTheShapeOf(hidden))
-        || (shrunk.byState() && !plain.byState())
-        || !shrunk.causes().containsAll(plain.causes())
-        || !type(shrunk.before().thrown()).equals(type(plain.before().thrown()))) {
-      throw new CannotVerify(
-          "with pseudonyms for %s the test no longer tells the bug from the fix, so the bug depends on those values; name fewer fields"
-              .formatted(String.join(", ", pseudonymiser.fields())));
-    }
-    pseudonymiser.check(shrunk.after().lines(shrunk.byState()));
-    pseudonymiser.check(hidden == null ? List.of() : hidden.approved());
-    return shrunk;
-  }
-
-  private static Optional<Class<?>> type(@Nullable Throwable thrown) {
-    return Optional.ofNullable(thrown).map(Object::getClass);
   }
 
   private static String defaultName(Contents contents) {
@@ -435,8 +404,8 @@ public final class Keeper {
     List<String> todo = new ArrayList<>();
     if (!textsLeft.isEmpty()) {
       todo.add(
-          "Keys and starting states may be older than the bundle. Check that none of these, which"
-              + " stay as they are, is such a value: "
+          "Older values in keys and starting states got pseudonyms too, if the test can do without"
+              + " them. Check that none of these, which stay as they are, is such a value: "
               + String.join(", ", textsLeft.subList(0, Math.min(textsLeft.size(), TEXTS_SHOWN)))
               + (textsLeft.size() > TEXTS_SHOWN
                   ? ", and " + (textsLeft.size() - TEXTS_SHOWN) + " more."

@@ -79,6 +79,11 @@ final class MapFields {
         && (maps.isEmpty() ? NOT_A_NAME.matcher(key).matches() : isFree(maps.getFirst()));
   }
 
+  /** Whether the code has a text, as a constant or as the name of a field. */
+  boolean isOfTheCode(String text) {
+    return constants.contains(text) || keys.containsKey(plain(text));
+  }
+
   /** Whether a key's stand-in must be a number too. */
   static boolean isNumber(String key, List<Kind> maps) {
     return key.matches("-?[1-9][0-9]*") || (!maps.isEmpty() && NUMBERS.contains(maps.getFirst()));

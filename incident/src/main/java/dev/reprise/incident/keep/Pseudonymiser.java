@@ -48,13 +48,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a small bundle with {@link Pseudonyms} in its inputs, keys, states, tables and outputs.
- *
- * @param textsLeft the texts of its starting states that stay as they are
  */
 public record Pseudonymiser(
     List<String> fields,
     Pseudonyms pseudonyms,
-    List<String> textsLeft,
+    SensitiveValues values,
     UserData data,
     Scratch scratch) {
   /** Returns a new bundle, whose outputs are what production's code makes of the pseudonyms. */
@@ -92,8 +90,18 @@ public record Pseudonymiser(
       maps.addConstantsOf(Files.readAllBytes(fixedJar));
     }
     var pseudonyms = new Pseudonyms(fields, maps);
-    List<String> left = new SensitiveValues(pseudonyms, test, fetched, data).textsLeft();
-    return new Pseudonymiser(fields, pseudonyms, left, data, data.scratch());
+    var values = new SensitiveValues(pseudonyms, test, fetched, data);
+    return new Pseudonymiser(fields, pseudonyms, values, data, data.scratch());
+  }
+
+  /** One that also replaces these values. */
+  Pseudonymiser and(List<JsonNode> more) {
+    return new Pseudonymiser(fields, pseudonyms.and(more), values, data, scratch);
+  }
+
+  /** The texts of its keys and starting states that stay as they are. */
+  List<String> textsLeft() {
+    return values.textsLeftBy(pseudonyms);
   }
 
   /** Without {@code production}, as for a crash, the new bundle has no outputs. */

@@ -73,6 +73,9 @@ final class Pseudonyms {
   /** The numbers that are replaced under any name. */
   private final Set<String> copied = new HashSet<>();
 
+  /** What may be a field's name or a map's key within the named fields, as no class has it. */
+  private final Set<String> undeclared = new TreeSet<>();
+
   Pseudonyms(List<String> names) {
     this(names, new MapFields());
   }
@@ -85,6 +88,29 @@ final class Pseudonyms {
   /** One for the same fields, which has noted nothing. */
   Pseudonyms blank() {
     return new Pseudonyms(names, maps);
+  }
+
+  /** One that replaces some more values, and the others by the same stand-ins. */
+  Pseudonyms and(List<JsonNode> values) {
+    Pseudonyms more = blank();
+    more.standIns.putAll(standIns);
+    more.texts.addAll(texts);
+    more.numbers.addAll(numbers);
+    more.twins.putAll(twins);
+    more.copied.addAll(copied);
+    values.forEach(more::noteAnywhere);
+    return more;
+  }
+
+  Stream<JsonNode> undeclaredKeys() {
+    return undeclared.stream().map(TextNode::valueOf);
+  }
+
+  /** Whether a value whose field is unknown could be one of the named fields', or made of one. */
+  boolean mayBeOne(JsonNode value) {
+    return value.isTextual()
+        ? !maps.isOfTheCode(value.textValue())
+        : numbers.stream().anyMatch(it -> it.length() == value.asText().length());
   }
 
   /** Notes the named fields' values. All must be noted before any is replaced. */
@@ -118,6 +144,8 @@ final class Pseudonyms {
         if (MapFields.isNumber(key, keys)) {
           noteNumber(key);
         }
+      } else if (keys.isEmpty() && !maps.isOfTheCode(key) && wanted.test(key)) {
+        undeclared.add(key);
       }
       noteAll(
           field.getValue(),

@@ -34,6 +34,7 @@ final class SensitiveValues {
   private final Pseudonyms pseudonyms;
   private final Set<Slot> sensitive = new HashSet<>();
   private boolean hasUnreadableLine;
+  private final Set<String> given = new HashSet<>();
   private final Set<String> whole = new HashSet<>();
   private final Set<String> pieces = new HashSet<>();
   private final Map<Slot, Set<JsonNode>> stored = new HashMap<>();
@@ -67,6 +68,14 @@ final class SensitiveValues {
           }
 
           @Override
+          public void given(JsonNode tree) {
+            if (tree.isValueNode()) {
+              given.add(tree.asText());
+            }
+            tree.forEach(this::given);
+          }
+
+          @Override
           public void unreadable() {
             hasUnreadableLine = true;
           }
@@ -94,11 +103,11 @@ final class SensitiveValues {
 
   /** Notes where an event that is not in the test stores a value that it was given. */
   private final class Stores implements UserData.Visitor {
-    private Pseudonyms given = pseudonyms.blank();
+    private Pseudonyms ofTheEvent = pseudonyms.blank();
 
     @Override
     public void data(JsonNode tree) {
-      given.note(tree);
+      ofTheEvent.note(tree);
     }
 
     @Override
@@ -106,11 +115,11 @@ final class SensitiveValues {
       Map<Slot, Set<JsonNode>> slots = new HashMap<>();
       collect(task, "", tree, slots);
       slots.forEach((slot, values) -> {
-        if (!sensitive.contains(slot) && values.stream().anyMatch(given::isIn)) {
+        if (!sensitive.contains(slot) && values.stream().anyMatch(ofTheEvent::isIn)) {
           sensitive.add(slot);
         }
       });
-      given = pseudonyms.blank();
+      ofTheEvent = pseudonyms.blank();
     }
   }
 
@@ -198,18 +207,40 @@ final class SensitiveValues {
   }
 
   /**
-   * The texts and long numbers of the keys and starting states that are not known to be such
-   * values, and so stay.
+   * The texts and long numbers of keys and starting states, and the keys of undeclared maps, that
+   * are not known to be such values. Those of one place come together.
    */
-  List<String> textsLeft() {
-    return Stream.concat(atTheStart.values().stream(), keys.values().stream())
-        .flatMap(Set::stream)
-        .filter(it ->
-            (it.isTextual() ? !it.textValue().isEmpty() : it.asText().length() >= DIGITS_LISTED)
-                && !pseudonyms.isIn(it)
-                && pseudonyms.replace(it).equals(it))
-        .map(JsonNode::toString)
-        .distinct()
+  private Stream<List<JsonNode>> unknown(Pseudonyms known) {
+    return Stream.concat(
+            Stream.concat(atTheStart.values().stream(), keys.values().stream()),
+            pseudonyms.undeclaredKeys().map(Set::of))
+        .map(values ->
+            values.stream()
+                .filter(it ->
+                    (it.isTextual()
+                            ? !it.textValue().isEmpty()
+                            : it.asText().length() >= DIGITS_LISTED)
+                        && !known.isIn(it)
+                        && known.replace(it).equals(it))
+                .toList());
+  }
+
+  /**
+   * Of the unknown values, those that no event brings under another field's name. Each may be an
+   * older value of the named fields, or one that the code has derived from them.
+   */
+  List<List<JsonNode>> doubtful() {
+    return unknown(pseudonyms)
+        .map(values ->
+            values.stream()
+                .filter(it -> !given.contains(it.asText()) && pseudonyms.mayBeOne(it))
+                .toList())
+        .filter(it -> !it.isEmpty())
         .toList();
+  }
+
+  /** The unknown values that stay as they are under some pseudonyms. */
+  List<String> textsLeftBy(Pseudonyms used) {
+    return unknown(used).flatMap(List::stream).map(JsonNode::toString).distinct().toList();
   }
 }

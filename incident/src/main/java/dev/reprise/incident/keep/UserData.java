@@ -35,6 +35,9 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
   interface Visitor {
     void data(JsonNode tree);
 
+    /** What an event brings from outside the bundle. It is shown as {@link #data} too. */
+    default void given(JsonNode tree) {}
+
     /** A source's line whose fields no version of the code can read. */
     default void unreadable() {}
 
@@ -60,13 +63,15 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
    */
   void recorded(Bundle bundle, Visitor visitor) throws IOException {
     try (ChainParts parts = ChainParts.of(bundle, scratch)) {
+      List<String> operators = parts.all().stream().map(it -> it.contents().operator()).toList();
       for (Bundle part : parts.all()) {
-        recordedPart(part, visitor);
+        recordedPart(part, operators, visitor);
       }
     }
   }
 
-  private void recordedPart(Bundle part, Visitor visitor) throws IOException {
+  private void recordedPart(Bundle part, List<String> operators, Visitor visitor)
+      throws IOException {
     try (Tape tape = part.tape()) {
       for (boolean first = true; tape.next() instanceof Frame.Opening opening; first = false) {
         var task = new Describer(opening.plan(), opening.task());
@@ -74,14 +79,21 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
           part.forEachCell(cell -> start(task, cell, visitor));
         }
         var lines = new DecodedLines(opening, versions);
+        boolean isFed =
+            opening.plan().feeding(task.operator().name()).stream()
+                .anyMatch(it -> operators.contains(it.name()));
         while (tape.next() instanceof Step step) {
           for (HandledEvent event :
               HandledEvent.recorded(
                   opening.header(), task, step, part.contents().crash() != null)) {
             event(event, visitor);
+            if (!isFed && event.event().kind() != Event.Kind.TIMER) {
+              visitor.given(Trees.of(event.input()));
+            }
             if (step.cause() instanceof LogEntry.Lines read) {
               List<JsonNode> decoded = lines.of(read.context(), event.event().input());
               decoded.forEach(visitor::data);
+              decoded.forEach(visitor::given);
               JsonNode tree = MessageTrees.decoded(event.input());
               if (decoded.isEmpty()
                   && (MessageTrees.isMessage(event.input()) ? tree.path("value") : tree)

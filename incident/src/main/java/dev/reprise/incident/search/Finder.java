@@ -252,6 +252,9 @@ public final class Finder {
       searched = search(epochs, events::scans, Epoch.Sizes::logBytes, false);
       unsearched.addGaps(archive.history(), epochs.subList(0, searched), events::searches);
     }
+    if (query.key != null && matches == 0) {
+      new TypedKey(query.key).checkAbsence(KeyLookup.plans(archive), query.operator);
+    }
     boolean limited = matches == query.limit;
     if (!limited) {
       unsearched.addExpired(archive.history(), query.span.fromMillis(), query.span.toMillis());

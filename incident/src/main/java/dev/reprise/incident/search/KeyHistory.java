@@ -134,6 +134,9 @@ public record KeyHistory(
       Archive archive = Archive.open(store, pipeline);
       new TypedKey(query.key).check(KeyLookup.plans(archive), query.operator);
       KeyHistory history = read(archive, query, progress);
+      if (history.events.isEmpty() && query.page == null) {
+        new TypedKey(query.key).checkAbsence(KeyLookup.plans(archive), query.operator);
+      }
       String bare = SearchTerms.withoutBlankEnds(query.key);
       return history.events.isEmpty() && !bare.equals(query.key)
           ? read(

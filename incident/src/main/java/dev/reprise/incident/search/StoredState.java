@@ -110,6 +110,9 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
         throw collected(e);
       }
     }
+    if (rows.isEmpty()) {
+      key.checkAbsence(List.of(plan), operator);
+    }
     return rows;
   }
 
