@@ -29,3 +29,10 @@ tests:
       - {expr: count(ALERTS), eval_time: 9m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="RepriseLateRecords"})', eval_time: 30m, exp_samples: [{labels: "{}", value: 1}]}
       - {expr: count(ALERTS), eval_time: 80m, exp_samples: []}
+  - name: A problem that lasts raises a ticket, though the pipeline commits
+    interval: 1m
+    input_series:
+      - {series: 'reprise_pipeline_problem{pipeline="p"}', values: 1x9 0 1x30}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="RepriseProblem",alertstate="firing"})', eval_time: 27m, exp_samples: [{labels: "{}", value: 1}]}

@@ -83,3 +83,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.pipeline }} has code that does not replay. Run reprise status {{ $labels.pipeline }}."
+      - alert: RepriseProblem
+        # It also shows what waits for an answer while the pipeline goes on, such as a kept file.
+        expr: reprise_pipeline_problem == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.pipeline }} has a lasting problem or question. Run reprise status {{ $labels.pipeline }}."

@@ -13,6 +13,9 @@ import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.fixtures.Throttle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.JavascriptExecutor;
 import org.openqa.selenium.WebDriver;
 
 /**
@@ -123,6 +127,56 @@ class ConsoleFaultsIT {
     Files.move(away, dir.resolve("cluster/store"));
     open(PIPELINE, "p running");
     open(SEARCH, "1 match");
+  }
+
+  /** The browser of these tests never gets a page's successor, as when that request hangs. */
+  @Test
+  void aPageThatIsNotReplacedSaysSinceWhenAndLosesItsColour() throws Exception {
+    startNode("first");
+    submitAndSignIn();
+    open(PIPELINE, "p running");
+
+    var page = (JavascriptExecutor) browser;
+    String shownAt =
+        """
+        return document.getAnimations().map(it => {
+          it.currentTime = arguments[0];
+          return getComputedStyle(it.effect.target);
+        }).map(it => it.visibility + ' ' + it.filter).sort().join();
+        """;
+    assertThat(page.executeScript(shownAt, 6_000)).isEqualTo("hidden none,visible none");
+    assertThat(page.executeScript(shownAt, 15_000)).isEqualTo("visible grayscale(1),visible none");
+    assertThat(text()).containsPattern("The cluster has not answered since \\d{4}-");
+  }
+
+  @Test
+  void aSearchLooksInTodayForATimeJustAheadAndShowsWhatWouldReorderItsLine() throws Exception {
+    startNode("first");
+    submitAndSignIn();
+
+    LocalTime ahead = LocalTime.now(ZoneOffset.UTC).plusMinutes(3).truncatedTo(ChronoUnit.MINUTES);
+    assertThat(open(SEARCH + "&at=" + ahead, " match")).contains("1 match");
+
+    assertThat(open("pipeline?name=p&to=a%E2%80%AEb")).contains("a\\u202eb");
+    open("find?name=p&match=a%E2%80%AEb");
+    assertThat(browser.findElement(By.name("match")).getDomProperty("value"))
+        .isEqualTo("a" + (char) 0x202e + "b");
+  }
+
+  @Test
+  void anInputsOwnRateIsNamedAsWhatHoldsItBackAndAStopAsTheReasonForARestart() throws Exception {
+    Process first = startNode("first");
+    submitAndSignIn();
+    shell.ok("upgrade", "p", "--in=in=in?follow=true&rate=1");
+    shell.ok("stop", "p");
+    first.destroyForcibly().waitFor();
+    startNode("second");
+    eventually("a cluster", () -> shell.run("nodes").code() == 0);
+    Files.writeString(dir.resolve("in/b.jsonl"), "8\n".repeat(100_000));
+    shell.ok("resume", "p");
+
+    assertThat(open(PIPELINE, "p behind", "the input in is read no faster than its rate= allows"))
+        .contains("it was stopped");
   }
 
   private Process startNode(String name) throws Exception {

@@ -174,7 +174,8 @@ final class UpgradeCommit {
     }
     redirectFirst(next);
     // What a place must lose is known only once it has the old version's last epoch.
-    String problem = client.ask(new Request.Switch(name, true, history.switches())).problem();
+    Pause pause = Pause.of(client, name);
+    String problem = pause.begin(client).problem();
     try {
       History atRest = client.history(name);
       if (atRest.published() < atRest.lastEpoch()) {
@@ -184,9 +185,7 @@ final class UpgradeCommit {
       }
       return askAfter(atRest, next);
     } finally {
-      if (!history.stopped() && !client.history(name).ended()) {
-        client.resume(name);
-      }
+      pause.end(client);
     }
   }
 

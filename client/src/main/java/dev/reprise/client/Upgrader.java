@@ -1,7 +1,6 @@
 package dev.reprise.client;
 
 import dev.reprise.protocol.PipelineStatus;
-import dev.reprise.protocol.Request;
 import dev.reprise.store.Checked;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Parallel;
@@ -164,7 +163,8 @@ final class Upgrader {
   }
 
   private PipelineStatus runWhileStopped() throws IOException {
-    client.ask(new Request.Switch(name, true, history.switches()));
+    Pause pause = Pause.of(client, name);
+    pause.begin(client);
     // A step of the caller's own stops the pipeline, and the caller then decides when it goes on.
     if (onceChecked != null) {
       onceChecked.run();
@@ -174,8 +174,8 @@ final class Upgrader {
       again.ofOutcome = ofOutcome;
       again.run();
     } finally {
-      if (onceChecked == null && !client.history(name).ended()) {
-        client.resume(name);
+      if (onceChecked == null) {
+        pause.end(client);
       }
     }
     return client.status(name);

@@ -4,6 +4,7 @@ import static dev.reprise.connect.FolderUrl.isFollowed;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Gatherers.windowFixed;
 
+import dev.reprise.connect.source.FileAnswers;
 import dev.reprise.connect.source.ReadInFolder;
 import dev.reprise.connect.source.SeenFiles;
 import dev.reprise.store.Parallel;
@@ -11,6 +12,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.LedgerSnapshot;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -73,11 +75,28 @@ public final class ReadSince {
       String url = requireNonNull(inputs.get(folder.input));
       if (isFollowed(url) && version.submission().inputs().containsKey(folder.input)) {
         mark(marked, folder);
+        keepOldRepeats(marked, folder.input, history);
       } else {
         checkAllThere(folder, url, epoch);
       }
     }
     return marked;
+  }
+
+  /** Only a ledger says that {@code repeats=new} is from 0.6.0, and epoch 1 started with none. */
+  private static void keepOldRepeats(List<TaskSnapshot> start, String input, History history) {
+    String url = history.committed().submission().inputs().get(input);
+    List<TaskSnapshot> last = tasks(history.snapshots(), input);
+    if (url != null
+        && isFollowed(url)
+        && FolderUrl.answers(url).feed() == FileAnswers.Feed.BATCHES
+        && !ReadInFolder.takesNewForBatches(last)) {
+      var empty = new LedgerSnapshot("", List.of(), List.of(), false, null, null);
+      start.replaceAll(task ->
+          task.operator().equals(input) && task.precedesFirstEpoch()
+              ? task.withLedger(empty)
+              : task);
+    }
   }
 
   /**

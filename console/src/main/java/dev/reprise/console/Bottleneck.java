@@ -27,6 +27,14 @@ public record Bottleneck(OperatorGauge gauge, List<TaskLoad> tasks) {
         .orElse(null);
   }
 
+  /** The inputs whose own {@code rate} holds back a pipeline which is behind, in words. */
+  public static List<String> ratesOf(PipelineStatus status) {
+    return status.operators().stream()
+        .filter(it -> status.behind() != null && it.limited())
+        .map(it -> "the input %s is read no faster than its rate= allows".formatted(it.operator()))
+        .toList();
+  }
+
   /** The key comes last, so that nothing in it can pass for the rest. */
   public String inWords() {
     int task = gauge.busiestTask();

@@ -12,6 +12,7 @@ import java.io.StringWriter;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /** Fills in the console's templates, which escape every value. */
 final class Pages {
@@ -19,8 +20,16 @@ final class Pages {
       Mustache.compiler().nullValue("").emptyStringIsFalse(true).withLoader(Pages::source);
   private static final Map<String, Template> TEMPLATES = new ConcurrentHashMap<>();
 
+  /** A tag, whose values must stay as they are, or a character that reorders the text after it. */
+  private static final Pattern REORDERING =
+      Pattern.compile("<[^>]*+>|([\\u202a-\\u202e\\u2066-\\u2069])");
+
   /** What surrounds every page. {@code pipeline} is empty on those that are about no one. */
-  record Frame(String title, String pipeline, boolean live) {}
+  record Frame(String title, String pipeline, boolean live) {
+    String time() {
+      return QuantityText.time(System.currentTimeMillis());
+    }
+  }
 
   private Pages() {}
 
@@ -32,7 +41,14 @@ final class Pages {
         .execute(model, frame, html);
     reply
         .begin(new Site.Head(status, "text/html; charset=utf-8", null))
-        .write(html.toString().getBytes(UTF_8));
+        .write(inOrder(html.toString()).getBytes(UTF_8));
+  }
+
+  private static String inOrder(String html) {
+    return REORDERING
+        .matcher(html)
+        .replaceAll(it ->
+            it.group(1) == null ? "$0" : "\\\\u%04x".formatted((int) it.group(1).charAt(0)));
   }
 
   static InputStream resource(String name) {

@@ -26,6 +26,7 @@ final class Troubles {
     if (status.behind() != null) {
       troubles.add("behind " + QuantityText.behind(status.behind()));
     }
+    troubles.addAll(Bottleneck.ratesOf(status));
     Bottleneck bottleneck = Bottleneck.of(status);
     if (bottleneck != null) {
       troubles.add(bottleneck.inWords());

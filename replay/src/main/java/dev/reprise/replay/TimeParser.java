@@ -46,11 +46,14 @@ public final class TimeParser {
           Map.entry("PST", -8),
           Map.entry("PDT", -7));
 
+  /** People round times up, and their clocks differ, so one that is this far ahead is today's. */
+  private static final Duration SLACK = Duration.ofMinutes(10);
+
   private TimeParser() {}
 
   /**
    * Reads {@code now}, {@code 1h 20m ago}, or a time of day with an optional day before it and an
-   * optional zone after it. Without a day it is the last such time; without a zone, the clock's.
+   * optional zone after it. Without a day it is the last such time up to ten minutes from now; without a zone, the clock's.
    */
   public static Instant parse(String typed, Clock clock) {
     String text = typed.strip();
@@ -82,9 +85,10 @@ public final class TimeParser {
               .atZone(parts.group("zone") == null ? clock.getZone() : zone(parts.group("zone")));
       LocalTime time = timeOfDay(parts);
       LocalDate today = now.toLocalDate();
+      ZonedDateTime latest = now.plus(SLACK);
       LocalDate day =
           switch (Objects.toString(parts.group("day"), "").toLowerCase(Locale.ROOT)) {
-            case "" -> now.with(time).isAfter(now) ? today.minusDays(1) : today;
+            case "" -> latest.toLocalDate().minusDays(latest.with(time).isAfter(latest) ? 1 : 0);
             case "today" -> today;
             case "yesterday" -> today.minusDays(1);
             case String date -> LocalDate.parse(date);

@@ -16,6 +16,7 @@ import dev.reprise.client.CapturedMeanings;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.ClusterStore;
 import dev.reprise.client.KeyMeaning;
+import dev.reprise.client.Pause;
 import dev.reprise.client.Upgrade;
 import dev.reprise.client.Urls;
 import dev.reprise.history.EpochRange;
@@ -77,7 +78,9 @@ public final class RepairCommand extends PipelineCommand {
   private @Nullable Map<String, KeyMeaning> meanings;
 
   /** When this command stopped the pipeline, if it did. */
-  private volatile @Nullable Instant stoppedAt;
+  private record Stop(Pause pause, Instant since) {}
+
+  private volatile @Nullable Stop made;
 
   @Option(names = "-o", required = true, paramLabel = "DIR", description = "A new or empty folder.")
   Path folder;
@@ -152,8 +155,8 @@ public final class RepairCommand extends PipelineCommand {
                 ? "stopping %s; if this command is interrupted, run `reprise resume %s`"
                 : "stopping %s; it stays stopped until `reprise resume %s`")
             .formatted(name, name));
-    stoppedAt = Instant.now();
     try (var client = ClusterClient.connect(store)) {
+      made = new Stop(Pause.of(client, name), Instant.now());
       client.stop(name);
     }
   }
@@ -164,7 +167,7 @@ public final class RepairCommand extends PipelineCommand {
       var change = Upgrade.of(null, Map.of(), Map.of());
       var applied =
           requireNonNull(client.upgradeRepaired(name, folder, change, meanings).applied());
-      boolean wasRunning = stoppedAt != null;
+      boolean wasRunning = made != null;
       resume(store);
       // Only now, since a pager may block this, and a closed pipe ends the command.
       Terminal.print(format.json ? format.of(repair) : repair.trial().toString());
@@ -187,13 +190,16 @@ public final class RepairCommand extends PipelineCommand {
 
   /** If the repair has failed, the pipeline goes on as it was. */
   private void resume(Store store) throws IOException {
-    Instant since = stoppedAt;
-    stoppedAt = null;
-    if (apply && since != null) {
+    Stop own = made;
+    made = null;
+    if (apply && own != null) {
       try (var client = ClusterClient.connect(store)) {
-        client.resume(name);
+        if (!own.pause.end(client)) {
+          Terminal.note(name + " is left as it is, since this command's stop is not its latest");
+          return;
+        }
       }
-      double seconds = Duration.between(since, Instant.now()).toMillis() / 1e3;
+      double seconds = Duration.between(own.since, Instant.now()).toMillis() / 1e3;
       Terminal.note(String.format(Locale.ROOT, "%s runs again, after %.1f s", name, seconds));
     }
   }

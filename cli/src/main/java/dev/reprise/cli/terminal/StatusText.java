@@ -50,6 +50,7 @@ public final class StatusText {
     if (status.behind() != null) {
       lines.add("behind    " + QuantityText.behind(status.behind()));
     }
+    Bottleneck.ratesOf(status).forEach(it -> lines.add("held by   " + it));
     Bottleneck bottleneck = Bottleneck.of(status);
     if (bottleneck != null) {
       lines.addAll(of(bottleneck));

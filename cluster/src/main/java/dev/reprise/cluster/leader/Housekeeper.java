@@ -134,11 +134,12 @@ final class Housekeeper {
       return;
     }
     consideredAt = context.now();
-    if (!guard.keepsFromAging(base)) {
+    boolean ages = !guard.keepsFromAging(base);
+    if (ages) {
       Expiry.byAge(base, now).forEach(draft::add);
     }
     long bytes = Expiry.captureBytes(draft.history());
-    if (makeRoom || bytes > retention.budgetBytes()) {
+    if (makeRoom || (ages && bytes > retention.budgetBytes())) {
       long round = Expiry.afterEviction(bytes);
       long target = makeRoom ? Math.max(round, bytes - share) : retention.budgetBytes() / 10 * 9;
       Expiry.downTo(draft.history(), now, target).forEach(draft::add);

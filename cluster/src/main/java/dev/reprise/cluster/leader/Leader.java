@@ -28,6 +28,7 @@ import dev.reprise.store.manifest.ShortRows;
 import dev.reprise.store.manifest.Stamp;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -412,9 +413,7 @@ public final class Leader {
     } else if (history != null && history.ended() && history.endMillis() != read.endMillis()) {
       handOver(); // It has been forgotten, and nothing that this leader knows is true of the next.
     } else if (!stopped) {
-      if (history != null) {
-        restarts.adopt(history, read, attempt);
-      }
+      restarts.adopt(history, read, attempt);
       history = read;
       pending = read.pending();
       context.env.sampling().offer(pipeline, read);
@@ -673,7 +672,7 @@ public final class Leader {
                 new Problem(writer.delay(), true),
                 new Problem(publisher.delay(), true),
                 new Problem(cursors.problem(), !cursors.stuck()),
-                new Problem(now.ended() ? null : failureAndQuestion(now), false),
+                new Problem(now.ended() ? null : failureAndHoldup(now), false),
                 new Problem(attempt == null ? null : attempt.delay(), true),
                 new Problem(housekeeper.problem(), false),
                 new Problem(publisher.keptFiles.question(), true))
@@ -733,9 +732,17 @@ public final class Leader {
         problem.delay);
   }
 
-  /** A file that was mended after a failure may ask, and is not read until that is answered. */
-  private @Nullable String failureAndQuestion(History now) {
+  /**
+   * What holds the running attempt comes before why the last one failed. After a crash, that is
+   * only a question: a file that was mended may ask, and is not read until that is answered.
+   */
+  private @Nullable String failureAndHoldup(History now) {
     String failure = restarts.failure();
+    if (failure != null && !restarts.crashed() && attempt != null && attempt.phase() == Phase.RUNNING) {
+      return Objects.requireNonNullElse(attempt.delay(), "it runs again, and has yet to commit")
+          + ". The reason for its last restart was: "
+          + failure;
+    }
     boolean asks = now.snapshots().stream().anyMatch(it -> !it.questions().isEmpty());
     String question = failure != null && asks && attempt != null ? attempt.delay() : null;
     return question == null ? failure : question + ". Before that, " + failure;

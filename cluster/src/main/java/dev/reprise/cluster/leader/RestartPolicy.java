@@ -44,7 +44,11 @@ final class RestartPolicy {
   }
 
   /** Forgets the failures that a newer history has left behind. */
-  void adopt(History before, History after, @Nullable Attempt attempt) {
+  void adopt(@Nullable History before, History after, @Nullable Attempt attempt) {
+    if (before == null) {
+      outcome = after.stopped() ? Outcome.ended("it was stopped") : outcome;
+      return;
+    }
     if (after.lastEpoch() > before.lastEpoch() && (attempt == null || attempt.outcome() == null)) {
       // An attempt may well commit on its way to the event that the last one failed on.
       boolean stuck = !after.crashes().isEmpty() && after.crashes().getLast().ahead() != null;
@@ -161,6 +165,10 @@ final class RestartPolicy {
     context.roster().members().forEach(member -> lost.remove(member.address()));
     return "its leader changed"
         + (lost.isEmpty() ? "" : ", after the loss of " + String.join(", ", lost));
+  }
+
+  boolean crashed() {
+    return outcome != null && outcome.crash() != null;
   }
 
   /** Why the last attempt failed, if it did and none has got further since. */

@@ -275,6 +275,10 @@ final class WaitingRequests {
           origin == null
               ? List.of(new Entry.Upgraded(id, submission, plan))
               : Upgrades.from(origin, id, submission, plan, history.nextAttempt(), history, now);
+      // It is counted, so that a command which has stopped the pipeline for a while leaves it so.
+      case Request.Switch(_, boolean stop, long seen)
+          when stop && history.stopped() && seen == history.switches() ->
+          List.of(new Entry.Resumed(), new Entry.Stopped());
       case Request.Restore restore -> guard.needed(restore, history);
       case Request.AutoScale auto
           when !auto.scaling().equals(history.scaling()) && !history.ended() ->

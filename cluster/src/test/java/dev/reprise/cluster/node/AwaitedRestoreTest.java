@@ -17,6 +17,10 @@ import dev.reprise.store.FileTrees;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -331,6 +335,25 @@ class AwaitedRestoreTest {
           .restore("p", new RestoreChoice(place, Map.of(), false, true, false));
       assertThat(new Manifest(cluster.store, "p").read().pedigree().republisher("unsigned"))
           .isNotNull();
+    }
+  }
+
+  @Test
+  void theBudgetTakesNoCaptureUntilTheRestore() throws Exception {
+    Restores.putBack(backup, dir, false);
+    var manifest = new Manifest(new DirectoryStore(dir.resolve("store")), "p");
+    var stopped = manifest.read();
+    ObjectNode json = Json.MAPPER.valueToTree(stopped.version().submission());
+    json.set("retention", Json.MAPPER.valueToTree(new Retention(Retention.DEFAULT.millis(), 1)));
+    var tight =
+        new Entry.Upgraded(
+            "tight", Json.MAPPER.treeToValue(json, Submission.class), stopped.version().plan());
+    manifest.append(stopped, stopped.fence(), System.currentTimeMillis(), List.of(tight));
+    try (var cluster = new TestCluster(dir, 1)) {
+      long listed = stopped.epochs().stream().filter(it -> it.status() == Epoch.Status.LISTED).count();
+      assertThat(cluster.client.resume("p").listed()).isPositive().isEqualTo(listed);
+      assertThat(refusal(cluster.client, "p", MOVED)).isNull();
+      eventually(() -> manifest.read().epochs().stream().anyMatch(it -> it.status() == Epoch.Status.EXPIRED));
     }
   }
 

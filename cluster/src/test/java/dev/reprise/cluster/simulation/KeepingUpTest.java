@@ -2,6 +2,7 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.PipelineStatus.Behind;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Setbacks;
@@ -149,6 +150,30 @@ class KeepingUpTest {
     rig.status(new Request.Switch("p", false, 1));
     run(3, 0);
     assertThat(rig.status("p").behind().sinceMillis()).isEqualTo(since);
+  }
+
+  @Test
+  void aRestartAfterAStopSaysSoUnderAnotherLeader() {
+    rig.status(new Request.Switch("p", true, 0));
+    world.kill(rig.leader("p"), false);
+    run(10, 0);
+    rig.status(new Request.Switch("p", false, 1));
+    run(3, 0);
+    assertThat(rig.status("p").setbacks().restarts().getLast().reason()).isEqualTo("it was stopped");
+  }
+
+  @Test
+  void aLostNodeIsOnlyThePastOnceTheTasksRunAgain() {
+    SimulatedNode worker = rig.except(rig.leader("p")).getFirst();
+    long attempt = rig.status("p").attempt();
+    world.kill(worker, false);
+    rig.timeUntil(() -> {
+      PipelineStatus now = rig.status("p");
+      return now.attempt() > attempt && now.state() == PipelineStatus.State.RUNNING;
+    });
+    assertThat(rig.status("p").problem())
+        .startsWith("it runs again, and has yet to commit")
+        .contains(worker.member.address());
   }
 
   @Test

@@ -133,10 +133,7 @@ final class FolderWatch {
         Gate.DECLARED_FEEDS.isOpenAt(means.level())
             && (!saysNew
                 || means.answers().replaced() == Replaced.NEW
-                || ReadInFolder.isBeforeFirstEpoch(restored)
-                || restored.stream()
-                    .map(TaskSnapshot::ledger)
-                    .anyMatch(it -> it != null && it.newMeansBatches()));
+                || ReadInFolder.takesNewForBatches(restored));
     FileAnswers given = means.answers().atLevel(means.level(), source.remote);
     this.answers = saysNew && !newMeansBatches ? given.with(Feed.EITHER) : given;
     this.keepsAccounts = Gate.ACCOUNTED_FILES.isOpenAt(means.level());

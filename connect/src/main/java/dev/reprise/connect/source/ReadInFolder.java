@@ -74,6 +74,14 @@ public final class ReadInFolder {
     return restored.stream().allMatch(TaskSnapshot::precedesFirstEpoch);
   }
 
+  /** Whether a source that goes on from these gives {@code repeats=new} its present meaning. */
+  public static boolean takesNewForBatches(List<TaskSnapshot> restored) {
+    var ledgers = restored.stream().flatMap(it -> Stream.ofNullable(it.ledger())).toList();
+    return ledgers.isEmpty()
+        ? isBeforeFirstEpoch(restored)
+        : ledgers.stream().anyMatch(it -> it.newMeansBatches());
+  }
+
   private long growth(FileRead file) {
     FileRead before = partitions.get(file.name());
     return file.lines() - (before != null && continues(before, file) ? before.lines() : 0);

@@ -78,6 +78,29 @@ class ReadSinceTest {
     return ReadSince.addTo(start, history.version(), inputs, 2, run.store, history);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 8})
+  void repeatsNewKeepsItsMeaningThroughAStepBackToTheFirstEpoch(int level) throws IOException {
+    run.url += "&repeats=new";
+    run.level = level;
+    inputs = Map.of("in", run.url);
+    var code = history.version().submission().code();
+    var submission = new Submission("p", code, Map.of(), inputs, Map.of("out", "o"), 1, List.of());
+    append(new Entry.Upgraded("second", submission, run.start(1).plan));
+    append(new Entry.AttemptStarted(2, List.of("node"), "it was upgraded"));
+    Path file = Files.write(in.resolve("a"), List.of("1"));
+    commit();
+
+    run.level = 8;
+    run.snapshots = ReadSince.addTo(List.of(), history.version(), inputs, 1, run.store, history);
+    run.committed.clear();
+    run.start(1).readAll().commit();
+    Files.write(file, List.of("2"), APPEND);
+
+    assertThat(run.start(1).readAll().commit().committed).hasSize(level == 6 ? 2 : 1);
+    assertThat(run.questions()).hasSize(level == 6 ? 0 : 1);
+  }
+
   @Test
   void anotherSpellingOfTheFolderOwesItsFilesToo(@TempDir Path links) throws IOException {
     Path file = Files.write(in.resolve("a"), List.of("1"));

@@ -132,6 +132,15 @@ public record TaskSnapshot(
   }
 
   public TaskSnapshot withFiles(List<FileRead> nowDeleted, List<FileRead> nowReadAgain) {
+    return with(nowDeleted, nowReadAgain, ledger);
+  }
+
+  public TaskSnapshot withLedger(LedgerSnapshot other) {
+    return with(deleted(), readAgain(), other);
+  }
+
+  private TaskSnapshot with(
+      List<FileRead> nowDeleted, List<FileRead> nowReadAgain, @Nullable LedgerSnapshot nowLedger) {
     return new TaskSnapshot(
         operator,
         index,
@@ -148,7 +157,7 @@ public record TaskSnapshot(
         droppedTimers,
         forgotten,
         idleUpTo,
-        ledger,
+        nowLedger,
         coordinator,
         shortRows,
         runningMillis,

@@ -148,6 +148,11 @@ final class PostgresFinder implements RowFinder {
       return "CASE WHEN %1$s IS NOT NULL THEN ARRAY(SELECT translate(encode(reprise_item, 'base64'), E'\\n', '') FROM unnest(%1$s) reprise_item) END"
           .formatted(name);
     }
+    if (column.typeName().equals("interval") && wanted.name() == RowSchema.TypeName.STRING) {
+      // Both the column and a Duration, which a schema has as text, take this spelling.
+      return "CASE WHEN date_trunc('day', %1$s)::text = interval '0'::text THEN format('PT%%sH%%sM%%sS', extract(hour FROM %1$s)::bigint, extract(minute FROM %1$s), extract(second FROM %1$s)::numeric) ELSE %1$s::text END"
+          .formatted(name);
+    }
     boolean floats = column.typeName().startsWith("float");
     // A direct cast keeps only 6 or 15 of a float's digits.
     String number = name + (floats ? "::text::numeric" : "::numeric");
