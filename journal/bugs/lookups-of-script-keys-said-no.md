@@ -11,3 +11,5 @@
 **Test.** Two in `ScriptKeysTest`.
 
 **Cost.** None.
+
+**The fix refused a text key such as `[42]`,** which 0.7.0 found, as another model saw. Such a key is now looked for as text, and refused only if nothing is found. `ScriptKeysTest` has it.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.cli.notifying.Habits;
 import dev.reprise.cli.terminal.Exit;
+import dev.reprise.fixtures.KnownBug;
 import dev.reprise.fixtures.PipelineJar;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +49,14 @@ class ConfinedHabitsIT {
   @Test
   void codeMayReadAFileInAnyWay() throws Exception {
     assertThat(run("replay task.bundle", Exit.OK)).startsWith("identical");
+  }
+
+  @Test
+  void codeReadsNoFileThatProductionNeverNamed() throws Exception {
+    Files.writeString(dir.resolve("private"), "the engineer's own");
+    Shell.Result result = shell.run("replay", "task.bundle", "--set", "habit=pry");
+
+    KnownBug.breaks(() -> assertThat(result.out() + result.err()).doesNotContain("engineer's own"));
   }
 
   @ParameterizedTest

@@ -103,7 +103,8 @@ class TeamsIT {
 
     ci.ok("cancel", "ours-sums");
     assertThat(ci.run("apply", "team").exitedWith(2).out()).contains("it has ended");
-    ci.ok("purge", "ours-sums", "--all");
+    assertThat(ci.run("purge", "ours-sums", "--all").exitedWith(0).err())
+        .contains("are not purged", "the output ", "backups");
     assertThat(ci.ok("status").out()).isEmpty();
     assertThat(admin.ok("access-log").out())
         .containsSubsequence(

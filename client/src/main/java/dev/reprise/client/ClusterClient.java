@@ -676,6 +676,11 @@ public final class ClusterClient implements AutoCloseable {
       if (isNew) {
         defined.checkAsNew();
       }
+      if (isNew && defined.hasDates() && !Gate.DATES.isOpenAt(overview().level())) {
+        throw new IllegalArgumentException(
+            "a Date or a Timestamp in a type needs feature level %d. Once every node runs this release, run `reprise level --raise %1$d`"
+                .formatted(Gate.DATES.level()));
+      }
       SenderCheck.check(this, job.name(), defined, written);
       for (String input : FolderUrl.followed(job.inputs())) {
         FolderUrl.checkKnownAt(overview().level(), Objects.requireNonNull(job.inputs().get(input)));

@@ -217,7 +217,9 @@ final class TableRewind {
         new RewindTerms(
             doubted.contains(output) || hasLost() ? 0 : now.lastEpoch(),
             choice.mode() == TableChoice.Mode.REWIND);
-    return new TableCall(action, name, writer, output, rows, epoch, epoch, terms, null);
+    // A node of release 0.6.0 can't read them, and a listing needs none.
+    RewindTerms sent = action == TableCall.Action.LIST_LATER ? null : terms;
+    return new TableCall(action, name, writer, output, rows, epoch, epoch, sent, null);
   }
 
   /** {@code undone} has the URLs of the places that would lose rows. */

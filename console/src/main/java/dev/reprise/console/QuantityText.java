@@ -40,6 +40,10 @@ public final class QuantityText {
   public static String behind(PipelineStatus.Behind behind) {
     Long by = behind.byMillis();
     Long catchUp = behind.catchUpMillis();
+    if (by != null && behind.watermarkStands()) {
+      return "since %s, by up to %s: its watermark stands, so nothing shows if it is catching up"
+          .formatted(time(behind.sinceMillis()), length(by));
+    }
     return "since "
         + time(behind.sinceMillis())
         + (by == null ? "" : ", by " + length(by) + ", ")

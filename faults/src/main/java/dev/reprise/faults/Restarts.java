@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.reprise.faults.load.LedgerJob;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.NodeProcess;
+import dev.reprise.protocol.Context;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
 import java.io.IOException;
@@ -78,14 +79,22 @@ record Restarts(
         .collect(toSet());
   }
 
-  /** The nodes that barriers have since named as owners, whether or not their epochs committed. */
+  /**
+   * The nodes that barriers have since named as owners, whether or not their epochs committed. One
+   * that had by then been down for longer than it takes to notice should not have been named.
+   */
   Set<Integer> swappedOnto(Cluster cluster, LedgerJob job) throws IOException {
     var barrier = Pattern.compile("Epoch (\\d+) of \\S+ moves tasks, .* on \\[(.*?)\\]");
     return logged(cluster, " of " + job.name() + " moves tasks").stream()
-        .flatMap(line -> barrier.matcher(line).results())
-        .filter(found -> Long.parseLong(found.group(1)) > epoch)
-        .flatMap(found -> Stream.of(found.group(2).split(", ", -1)))
-        .map(cluster::nodeAt)
+        .flatMap(line ->
+            barrier
+                .matcher(line)
+                .results()
+                .filter(found -> Long.parseLong(found.group(1)) > epoch)
+                .flatMap(found -> Stream.of(found.group(2).split(", ", -1)))
+                .map(cluster::nodeAt)
+                .filter(node ->
+                    !cluster.nodes().get(node).wasDown(millisOf(line) - Context.SILENCE_MILLIS - Context.SHORT_SILENCE_MILLIS, millisOf(line))))
         .collect(toSet());
   }
 

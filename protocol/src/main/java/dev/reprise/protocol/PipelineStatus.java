@@ -1,5 +1,6 @@
 package dev.reprise.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
@@ -178,14 +179,16 @@ public record PipelineStatus(
    *     or it has never been seen to keep up
    * @param catchUpMillis how long that will take at the present pace; null if it is not shrinking
    * @param loads each operator's tasks, once they have all been measured
+   * @param watermarkStands if so, the amount is only a bound, and nothing shows whether it shrinks
    */
   public record Behind(
       long sinceMillis,
       @Nullable Long byMillis,
       @Nullable Long catchUpMillis,
-      @Nullable Map<String, List<TaskLoad>> loads) {
+      @Nullable Map<String, List<TaskLoad>> loads,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean watermarkStands) {
     public Behind(long sinceMillis, @Nullable Long byMillis, @Nullable Long catchUpMillis) {
-      this(sinceMillis, byMillis, catchUpMillis, Map.of());
+      this(sinceMillis, byMillis, catchUpMillis, Map.of(), false);
     }
 
     /** Release 0.6.0 gives none. */
@@ -195,7 +198,7 @@ public record PipelineStatus(
     }
 
     public Behind with(Map<String, List<TaskLoad>> measured) {
-      return new Behind(sinceMillis, byMillis, catchUpMillis, measured);
+      return new Behind(sinceMillis, byMillis, catchUpMillis, measured, watermarkStands);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Pipeline;
@@ -156,6 +157,28 @@ class StandstillsTest {
       run.commit();
 
       assertThat(outsideOn(run, 2).lastClock()).isEqualTo(ahead);
+    }
+  }
+
+  @Test
+  void stateDoesNotAgeWhileItsTaskIsBetweenNodes(@TempDir Path in) throws Exception {
+    Files.write(in.resolve("a"), List.of("1"));
+    try (var run = new LocalPipeline(new Script(), in + "?follow=true").moving(1).start(1)) {
+      run.moves().choice = _ -> List.of(0, 1);
+      run.until("the first", () -> run.gauges().getLast().events() == 1);
+      run.commit();
+      run.moves().choice = _ -> List.of(0, 2);
+      long before = stoppedMillis(run);
+      // It is shorter than any block that counts, so only the task's absence can account for it.
+      var slow = new CompletableFuture<>();
+      run.moves().beforeTakeOver = () -> slow.completeOnTimeout(0, 700, MILLISECONDS).join();
+
+      run.commit();
+      Files.write(in.resolve("b"), List.of("2"));
+      run.until("the second", () -> run.gauges().getLast().events() == 2);
+      run.commit();
+
+      assertThat(Long.parseLong(run.committed.get("out").getLast())).isGreaterThan(before + 600);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.reprise.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
@@ -14,7 +13,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,9 +52,6 @@ class WakingBehindAStepTest {
   /** The second file may be found before its task has passed the barrier, which shows nothing. */
   @RepeatedTest(10)
   void aFileThatWakesWhileBarriersAreAlignedHoldsTheWatermark() throws Exception {
-    assumeTrue(
-        MovingCluster.askedFor() == null,
-        "a reader that moves waits for the commit, which the other reader's wait prevents");
     PipelineDefinition definition =
         pipeline -> {
           Flow<Tick> ticks =
@@ -89,6 +87,12 @@ class WakingBehindAStepTest {
         };
     Files.createFile(in.resolve("a"));
     try (var run = new LocalPipeline(definition, in + "?follow=true&idle=never").start(2)) {
+      if (MovingCluster.askedFor() != null) {
+        // A reader that moves waits for the commit, which the other reader's wait would prevent.
+        UnaryOperator<List<Integer>> atRandom = run.moves().choice;
+        run.moves().choice =
+            now -> Stream.concat(now.stream().limit(2), atRandom.apply(now).stream().skip(2)).toList();
+      }
       run.commit();
       Files.write(
           in.resolve("a"),

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.reprise.fixtures.Await;
 import dev.reprise.store.MemoryStore;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.manifest.Warmth;
@@ -43,6 +44,35 @@ class WarmRunsTest {
         verify(state);
       }
     }
+  }
+
+  /** An audit or a trial takes the names of runs from a manifest that anyone may have written. */
+  @Test
+  void theNameOfARunCannotChooseWhichFileIsWrittenOrDeleted() throws Exception {
+    Path own = Files.writeString(cache.resolve("own"), "kept");
+    Path inner = Files.createDirectory(cache.resolve("inner"));
+    Run honest = written().getFirst();
+    StoredObject was = honest.object();
+    var climbing = new StoredObject("a/../../own", was.length(), was.crc32c());
+    store.copy(store, was, climbing.name());
+
+    try (var engine = new StateEngine(store, inner, 2 * MIB, 64 * MIB)) {
+      DiskCache.Handle handle = engine.disk.open(climbing, KEY_GROUPS);
+      Await.eventually("the copy", () -> {
+        handle.fetch(null);
+        return handle.isCached();
+      });
+      assertThat(inner.toFile().listFiles()).singleElement().matches(File::isFile);
+      handle.release(true);
+      store.delete(climbing.name());
+      Await.eventually("its deletion", () -> {
+        engine.disk.sweep(System.nanoTime());
+        return inner.toFile().list().length == 0;
+      });
+    }
+
+    assertThat(cache.toFile().list()).containsOnly("own", "inner");
+    assertThat(own).hasContent("kept");
   }
 
   @Test

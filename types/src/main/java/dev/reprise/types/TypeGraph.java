@@ -15,6 +15,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,6 +46,7 @@ public final class TypeGraph {
   private final List<Object> converters = new ArrayList<>();
   private final Set<NamedType> unfinished = new HashSet<>();
   private boolean recursive;
+  private boolean hasDates;
   private final List<String> kotlinsPlaces = new ArrayList<>();
   final TypeNode root;
 
@@ -80,6 +82,11 @@ public final class TypeGraph {
     return List.copyOf(all);
   }
 
+  /** Whether it holds a {@link Date} of any class that no converter of the pipeline's takes. */
+  public boolean hasDates() {
+    return hasDates;
+  }
+
   /** The pipeline's own converters, once for each use. */
   public List<Object> converters() {
     return List.copyOf(converters);
@@ -103,6 +110,7 @@ public final class TypeGraph {
     Conversion conversion = Conversion.find(use, place.converter, place.name);
     if (conversion != null) {
       hasOwnConverter |= conversion.isOwn();
+      hasDates |= !conversion.isOwn() && Date.class.isAssignableFrom(raw);
       if (conversion.to() instanceof Conversion.Own own) {
         converters.add(own.converter());
       }

@@ -8,6 +8,8 @@ import dev.reprise.cli.terminal.TimeRange;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ public final class PurgeCommand extends PipelineCommand {
     try (var client = ClusterClient.connect(store)) {
       if (scope.range != null) {
         Terminal.print(format.of(purge(client, scope.range.from, scope.range.to)));
+        Terminal.note(leavings(store, true));
         return Exit.OK;
       }
       PipelineStatus.State state = client.status(name).state();
@@ -68,10 +71,16 @@ public final class PurgeCommand extends PipelineCommand {
       client.checkMayForget(name);
       purge(client, Instant.EPOCH, Instant.ofEpochMilli(Long.MAX_VALUE));
       client.releaseInputs(name).forEach(Terminal::note);
+      String leavings = leavings(store, false);
       client.forget(name);
-      Terminal.note(name + " has been deleted, and its name is free.");
+      Terminal.note(name + " has been deleted, and its name is free. " + leavings);
       return Exit.OK;
     }
+  }
+
+  private String leavings(Store store, boolean keepsState) throws IOException {
+    return PurgeLeavings.of(
+        new Manifest(store, name).read().versions().stream().map(Version::submission).toList(), keepsState);
   }
 
   private PipelineStatus purge(ClusterClient client, Instant from, Instant to) throws IOException {

@@ -55,6 +55,9 @@ public final class Habits implements PipelineDefinition {
         case "read" -> {
           return read(file) + compute();
         }
+        case "pry" -> {
+          return Files.readString(file.getParent().resolveSibling("private"));
+        }
         case "flush" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> act("copy", file)));
         case "random" -> new RandomAccessFile(file.toFile(), "rw").close();
         case "channel" -> FileChannel.open(file, Set.of(READ, WRITE)).close();

@@ -280,6 +280,10 @@ final class Backlog {
     return new Behind(
         open.fromMillis(),
         last.waitedMillis,
-        gain < LEAST_GAIN ? null : Math.round(last.behindMillis / gain));
+        gain < LEAST_GAIN ? null : Math.round(last.behindMillis / gain),
+        Map.of(),
+        // A file that has been read holds it until that is idle, however fast the others are read.
+        last.atMillis > first.atMillis
+            && last.atMillis - last.behindMillis == first.atMillis - first.behindMillis);
   }
 }

@@ -26,8 +26,16 @@ class RunningClockTest {
       var words = new FollowedWords(cluster, cluster.jar(code), 100, 1_000_000);
       cluster.client.submit(words.job("words", 2));
       eventually(() -> cluster.output("words").size() == words.records());
+      // It stands while tasks open, and if the machine is starved. Otherwise it loses nothing.
+      eventually(() -> {
+        long before = stopped(cluster, "words");
+        Thread.sleep(DOWN_MILLIS);
+        words.append();
+        eventually(() -> cluster.output("words").size() == words.records());
+        return stopped(cluster, "words") == before;
+      });
       long opening = stopped(cluster, "words");
-      assertThat(opening).isBetween(0L, System.currentTimeMillis() - begun);
+      assertThat(opening).isBetween(0L, System.currentTimeMillis() - begun - DOWN_MILLIS);
 
       cluster.stop(cluster.nodes.getFirst().member().address());
       Thread.sleep(DOWN_MILLIS);

@@ -2,7 +2,9 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.fixtures.KnownBug;
 import dev.reprise.protocol.PipelineStatus;
+import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.PipelineStatus.Behind;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Setbacks;
@@ -150,6 +152,27 @@ class KeepingUpTest {
     rig.status(new Request.Switch("p", false, 1));
     run(3, 0);
     assertThat(rig.status("p").behind().sinceMillis()).isEqualTo(since);
+  }
+
+  @Test
+  void aWatermarkThatStandsDoesNotShowWhetherTheBacklogShrinks() {
+    world.behind = true;
+    run(20, 500);
+    assertThat(rig.status("p").behind().watermarkStands()).isFalse();
+    long held = world.watermark.getAsLong();
+    world.watermark = () -> held;
+    run(35, 0);
+    assertThat(rig.status("p").behind().watermarkStands()).isTrue();
+  }
+
+  @Test
+  void theChartsOutlastALeader() {
+    run(60, 0);
+    long lost = rig.wall();
+    world.kill(rig.leader("p"), false);
+    run(20, 0);
+    var first = ((Reply.Trend) world.call(new Request.Trend("p"))).points().getFirst();
+    KnownBug.breaks(() -> assertThat(first.atMillis()).isLessThan(lost));
   }
 
   @Test

@@ -118,6 +118,11 @@ public final class Dataflow {
     }
   }
 
+  /** Whether its records or its state have a type that came with feature level 7. */
+  public boolean hasDates() {
+    return stages.stream().anyMatch(TypeChecks::hasDates);
+  }
+
   /** Whether some of an output's records have neither the columns of a row nor headers. */
   public boolean writesBareValues(String output) {
     return stages.stream().anyMatch(it -> it.writesBareValues(output));

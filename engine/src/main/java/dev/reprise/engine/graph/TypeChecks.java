@@ -8,6 +8,8 @@ import dev.reprise.formats.ForeignAnnotations;
 import dev.reprise.formats.Innermost;
 import dev.reprise.types.NewTypeCheck;
 import dev.reprise.types.ProtobufClasses;
+import dev.reprise.types.TypeGraph;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,23 @@ final class TypeChecks {
         process.fields().forEach(SortedKeyCheck::checkAsNew);
       }
     }
+  }
+
+  /** Whether it reads, carries, stores or writes a date of the JDK's old classes. */
+  static boolean hasDates(Stage stage) {
+    List<Class<?>> types = new ArrayList<>(stage.logic().input().classes());
+    stage.sinks().forEach(it -> types.add(it.type()));
+    if (stage.logic() instanceof Logic.Keyed keyed) {
+      types.addAll(storedIn(keyed).values());
+    }
+    return types.stream()
+        .anyMatch(it -> {
+          try {
+            return new TypeGraph(it).hasDates();
+          } catch (IllegalArgumentException _) {
+            return false; // Only a format of the pipeline's own can take it.
+          }
+        });
   }
 
   /** A codec both writes and reads. */

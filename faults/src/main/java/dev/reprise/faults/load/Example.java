@@ -60,6 +60,12 @@ public enum Example {
           "--in", "rules=" + in.resolve("rules") + "?rate=5&awaited=false");
     }
 
+    /** The charges wait for the whole table, as they do by default. */
+    @Override
+    String inOddTurns(String option) {
+      return option.replace("rate=5&awaited=false", "rate=20");
+    }
+
     @Override
     Closeable serve(InetAddress address, List<Object> options) throws IOException {
       var merchants = new Merchants(address);
@@ -89,6 +95,11 @@ public enum Example {
 
   /** Writes the input, and returns the options of {@code submit} that bind it. */
   abstract List<String> prepare(Path in, long seed) throws IOException;
+
+  /** What every second run has in place of one of those options. */
+  String inOddTurns(String option) {
+    return option;
+  }
 
   /** Starts whatever it calls, and adds the options of {@code submit} that say where. */
   Closeable serve(InetAddress address, List<Object> options) throws IOException {

@@ -33,7 +33,7 @@ public final class ExampleJob {
     List<Object> words = new ArrayList<>();
     Path jar = Cli.HOME.resolve("examples/%1$s/target/%1$s.jar".formatted(example.folder));
     words.addAll(List.of("submit", jar, "--name", name, "--capture", "all"));
-    words.addAll(example.prepare(in, seed));
+    example.prepare(in, seed).forEach(it -> words.add(turn % 2 == 1 ? example.inOddTurns(it) : it));
     words.addAll(List.of("--parallelism", 2, "--epoch", "2s", "--wait"));
     example.outputs.forEach(
         output -> words.addAll(List.of("--out", output + "=" + out.resolve(output))));

@@ -12,7 +12,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,9 @@ public final class NodeProcess {
   private final Path oldDisk;
   private final Path log;
   private volatile @Nullable Process process;
+
+  /** By the time of day of each change, whether it has since been killed or paused. */
+  private final NavigableMap<Long, Boolean> down = new ConcurrentSkipListMap<>();
 
   NodeProcess(ProcessBuilder command, String address, Path disk, Path log) {
     this.command =
@@ -45,8 +51,17 @@ public final class NodeProcess {
   /** Does nothing to a node that is running. */
   public void start() throws IOException {
     if (process == null || diedByItself()) {
+      down.put(System.currentTimeMillis(), false);
       process = command.start();
     }
+  }
+
+  /** Whether it was killed or paused for all of a time. */
+  public boolean wasDown(long fromMillis, long toMillis) {
+    Map.Entry<Long, Boolean> before = down.floorEntry(fromMillis);
+    return before != null
+        && before.getValue()
+        && !down.subMap(fromMillis, true, toMillis, true).containsValue(false);
   }
 
   public boolean diedByItself() {
@@ -70,6 +85,7 @@ public final class NodeProcess {
               : current.toHandle();
       node.destroyForcibly();
       current.onExit().join();
+      down.put(System.currentTimeMillis(), true);
     }
   }
 
@@ -85,9 +101,11 @@ public final class NodeProcess {
 
   public void pause() throws IOException, InterruptedException {
     signal("STOP");
+    down.put(System.currentTimeMillis(), true);
   }
 
   public void resume() throws IOException, InterruptedException {
+    down.put(System.currentTimeMillis(), process == null);
     signal("CONT");
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
 import dev.reprise.api.Pipeline;
+import dev.reprise.fixtures.KnownBug;
 import dev.reprise.incident.Recording;
 import dev.reprise.incident.show.Listing;
 import dev.reprise.replay.Progress;
@@ -90,9 +91,11 @@ class DoubtfulValuesTest {
     Keeper.Kept kept = keep("pay", Map.of("limit", "499"), "email", "card");
 
     assertThat(all(kept))
-        .contains("\"u1", "\"north", "\"south", "\"BASIC")
+        .contains("\"u1", "\"south", "\"BASIC")
         .doesNotContainIgnoringCase("ada@old", "bob@new", ":4000111122223333");
     assertThat(kept.todo().getFirst()).contains("\"north\"").doesNotContainIgnoringCase("ada@");
+    String shown = all(kept);
+    KnownBug.breaks(() -> assertThat(shown).doesNotContain("\"north"));
   }
 
   @Test

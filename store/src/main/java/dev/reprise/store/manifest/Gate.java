@@ -42,6 +42,8 @@ public enum Gate {
   DECLARED_FEEDS(7),
   /** A pipeline may use {@code sendTo}. */
   SEND_TO(7),
+  /** A type may hold a {@code Date} or a {@code Timestamp}. */
+  DATES(7),
 
   /** The ids that {@code sendTo} gives have an {@linkplain Layout#endOfSentIds end}. */
   UNIQUE_SENT_IDS(8),

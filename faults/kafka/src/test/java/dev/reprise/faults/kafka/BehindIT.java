@@ -120,7 +120,7 @@ class BehindIT {
     assertThat(rig.client.status("timed").behind().byMillis()).isGreaterThanOrEqualTo(noted);
     String page =
         open("pipeline?name=timed", "its leader changed", "Age of output", "Backlog", SHOWN);
-    assertThat(page).containsPattern("behind since .*, by \\d+ (s|min)");
+    assertThat(page).containsPattern("behind since .*, by (up to )?\\d+ (s|min)");
     assertThat(page).containsPattern("Age of output \\d+ (s|min)");
     String line =
         browser
