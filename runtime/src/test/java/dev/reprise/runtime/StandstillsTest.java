@@ -164,11 +164,8 @@ class StandstillsTest {
   void stateDoesNotAgeWhileItsTaskIsBetweenNodes(@TempDir Path in) throws Exception {
     Files.write(in.resolve("a"), List.of("1"));
     try (var run = new LocalPipeline(new Script(), in + "?follow=true").moving(1).start(1)) {
-      run.moves().choice = _ -> List.of(0, 1);
-      run.until("the first", () -> run.gauges().getLast().events() == 1);
-      run.commit();
       run.moves().choice = _ -> List.of(0, 2);
-      long before = stoppedMillis(run);
+      run.until("the first", () -> run.gauges().getLast().events() == 1);
       // It is shorter than any block that counts, so only the task's absence can account for it.
       var slow = new CompletableFuture<>();
       run.moves().beforeTakeOver = () -> slow.completeOnTimeout(0, 700, MILLISECONDS).join();
@@ -178,7 +175,9 @@ class StandstillsTest {
       run.until("the second", () -> run.gauges().getLast().events() == 2);
       run.commit();
 
-      assertThat(Long.parseLong(run.committed.get("out").getLast())).isGreaterThan(before + 600);
+      List<Long> stopped = run.committed.get("out").stream().map(Long::valueOf).toList();
+      assertThat(stopped).hasSize(2);
+      assertThat(stopped.getLast()).isGreaterThan(stopped.getFirst() + 600);
     }
   }
 

@@ -7,7 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.reprise.fixtures.Await;
 import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.manifest.Warmth;
@@ -54,9 +58,24 @@ class WarmRunsTest {
     Run honest = written().getFirst();
     StoredObject was = honest.object();
     var climbing = new StoredObject("a/../../own", was.length(), was.crc32c());
-    store.copy(store, was, climbing.name());
+    // No store of ours has such a name, so this one gives the honest run in its place.
+    InvocationHandler lax =
+        (_, method, arguments) -> {
+          if (arguments != null && climbing.name().equals(arguments[0])) {
+            arguments[0] = was.name();
+          } else if (arguments != null && climbing.equals(arguments[0])) {
+            arguments[0] = was;
+          }
+          try {
+            return method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    var hostile =
+        (Store) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Store.class}, lax);
 
-    try (var engine = new StateEngine(store, inner, 2 * MIB, 64 * MIB)) {
+    try (var engine = new StateEngine(hostile, inner, 2 * MIB, 64 * MIB)) {
       DiskCache.Handle handle = engine.disk.open(climbing, KEY_GROUPS);
       Await.eventually("the copy", () -> {
         handle.fetch(null);
@@ -64,7 +83,7 @@ class WarmRunsTest {
       });
       assertThat(inner.toFile().listFiles()).singleElement().matches(File::isFile);
       handle.release(true);
-      store.delete(climbing.name());
+      store.delete(was.name());
       Await.eventually("its deletion", () -> {
         engine.disk.sweep(System.nanoTime());
         return inner.toFile().list().length == 0;

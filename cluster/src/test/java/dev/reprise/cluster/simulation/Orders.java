@@ -8,6 +8,7 @@ import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -69,7 +70,13 @@ final class Orders {
   }
 
   private void changing(History before, Change change) {
-    for (Entry entry : change.entries()) {
+    List<Entry> entries = new ArrayList<>(change.entries());
+    // A second stop is counted by this pair, which leaves the pipeline stopped.
+    int pair = Collections.indexOfSubList(entries, List.of(new Entry.Resumed(), new Entry.Stopped()));
+    if (pair >= 0 && before.stopped()) {
+      entries.remove(pair);
+    }
+    for (Entry entry : entries) {
       boolean ordered =
           switch (entry) {
             case Entry.Held _,
