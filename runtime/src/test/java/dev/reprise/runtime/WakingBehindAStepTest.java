@@ -89,9 +89,10 @@ class WakingBehindAStepTest {
     try (var run = new LocalPipeline(definition, in + "?follow=true&idle=never").start(2)) {
       if (MovingCluster.askedFor() != null) {
         // A reader that moves waits for the commit, which the other reader's wait would prevent.
+        // And word from another node could be overtaken on its way. So both stay on one node.
         UnaryOperator<List<Integer>> atRandom = run.moves().choice;
         run.moves().choice =
-            now -> Stream.concat(now.stream().limit(2), atRandom.apply(now).stream().skip(2)).toList();
+            now -> Stream.concat(Stream.of(now.getFirst(), now.getFirst()), atRandom.apply(now).stream().skip(2)).toList();
       }
       run.commit();
       Files.write(
