@@ -69,10 +69,11 @@ class ScriptKeysTest {
       assertThat(new TypedKey("null").formsIn(group))
           .contains(SchemaJson.encode(schema, "{\"lane\":null}"));
       for (String typed : List.of("{\"src\":\"a\"}", "{\"lane\":{\"src\":\"a\"}}", "[1]")) {
-        assertThatThrownBy(() -> {
-              new TypedKey(typed).check(List.of(plan), group.name());
-              new TypedKey(typed).checkAbsence(List.of(plan), group.name());
-            })
+        assertThatThrownBy(
+                () -> {
+                  new TypedKey(typed).check(List.of(plan), group.name());
+                  new TypedKey(typed).checkAbsence(List.of(plan), group.name());
+                })
             .hasMessageContaining("only a digest");
       }
       new TypedKey("\"[1]\"").checkAbsence(List.of(plan), group.name());

@@ -47,8 +47,8 @@ final class Pages {
   private static String inOrder(String html) {
     return REORDERING
         .matcher(html)
-        .replaceAll(it ->
-            it.group(1) == null ? "$0" : "\\\\u%04x".formatted((int) it.group(1).charAt(0)));
+        .replaceAll(
+            it -> it.group(1) == null ? "$0" : "\\\\u%04x".formatted((int) it.group(1).charAt(0)));
   }
 
   static InputStream resource(String name) {

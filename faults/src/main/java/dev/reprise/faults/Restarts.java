@@ -94,7 +94,12 @@ record Restarts(
                 .flatMap(found -> Stream.of(found.group(2).split(", ", -1)))
                 .map(cluster::nodeAt)
                 .filter(node ->
-                    !cluster.nodes().get(node).wasDown(millisOf(line) - Context.SILENCE_MILLIS - Context.SHORT_SILENCE_MILLIS, millisOf(line))))
+                    !cluster
+                        .nodes()
+                        .get(node)
+                        .wasDown(
+                            millisOf(line) - Context.SILENCE_MILLIS - Context.SHORT_SILENCE_MILLIS,
+                            millisOf(line))))
         .collect(toSet());
   }
 

@@ -53,7 +53,8 @@ public final class TimeParser {
 
   /**
    * Reads {@code now}, {@code 1h 20m ago}, or a time of day with an optional day before it and an
-   * optional zone after it. Without a day it is the last such time up to ten minutes from now; without a zone, the clock's.
+   * optional zone after it. Without a day it is the last such time up to ten minutes from now;
+   * without a zone, the clock's.
    */
   public static Instant parse(String typed, Clock clock) {
     String text = typed.strip();

@@ -92,7 +92,11 @@ class WakingBehindAStepTest {
         // And word from another node could be overtaken on its way. So both stay on one node.
         UnaryOperator<List<Integer>> atRandom = run.moves().choice;
         run.moves().choice =
-            now -> Stream.concat(Stream.of(now.getFirst(), now.getFirst()), atRandom.apply(now).stream().skip(2)).toList();
+            now ->
+                Stream.concat(
+                        Stream.of(now.getFirst(), now.getFirst()),
+                        atRandom.apply(now).stream().skip(2))
+                    .toList();
       }
       run.commit();
       Files.write(

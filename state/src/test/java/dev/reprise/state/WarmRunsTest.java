@@ -9,14 +9,14 @@ import dev.reprise.fixtures.Await;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.WarmRuns;
 import dev.reprise.store.manifest.Warmth;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -73,21 +73,26 @@ class WarmRunsTest {
           }
         };
     var hostile =
-        (Store) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Store.class}, lax);
+        (Store)
+            Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Store.class}, lax);
 
     try (var engine = new StateEngine(hostile, inner, 2 * MIB, 64 * MIB)) {
       DiskCache.Handle handle = engine.disk.open(climbing, KEY_GROUPS);
-      Await.eventually("the copy", () -> {
-        handle.fetch(null);
-        return handle.isCached();
-      });
+      Await.eventually(
+          "the copy",
+          () -> {
+            handle.fetch(null);
+            return handle.isCached();
+          });
       assertThat(inner.toFile().listFiles()).singleElement().matches(File::isFile);
       handle.release(true);
       store.delete(was.name());
-      Await.eventually("its deletion", () -> {
-        engine.disk.sweep(System.nanoTime());
-        return inner.toFile().list().length == 0;
-      });
+      Await.eventually(
+          "its deletion",
+          () -> {
+            engine.disk.sweep(System.nanoTime());
+            return inner.toFile().list().length == 0;
+          });
     }
 
     assertThat(cache.toFile().list()).containsOnly("own", "inner");

@@ -80,7 +80,8 @@ public final class PurgeCommand extends PipelineCommand {
 
   private String leavings(Store store, boolean keepsState) throws IOException {
     return PurgeLeavings.of(
-        new Manifest(store, name).read().versions().stream().map(Version::submission).toList(), keepsState);
+        new Manifest(store, name).read().versions().stream().map(Version::submission).toList(),
+        keepsState);
   }
 
   private PipelineStatus purge(ClusterClient client, Instant from, Instant to) throws IOException {

@@ -21,17 +21,20 @@ final class PurgeLeavings {
       places.add("the pipeline's state, and later captures if it reads that input again");
     }
     for (Submission version : versions) {
-      new TreeMap<>(version.outputs()).forEach((output, url) -> {
-        String place = url.replaceFirst("\\?.*", "");
-        places.add("the output %s, at %s".formatted(output, place));
-        Matcher folder = REFUSED_TO.matcher(url);
-        if (folder.find()) {
-          places.add("the records that %s has set aside, in %s".formatted(output, folder.group(1)));
-        } else if (SET_ASIDE.matcher(url).find() && place.startsWith("postgres")) {
-          places.add(
-              "the rows that %s has set aside, in reprise_refused beside %s".formatted(output, place));
-        }
-      });
+      new TreeMap<>(version.outputs())
+          .forEach((output, url) -> {
+            String place = url.replaceFirst("\\?.*", "");
+            places.add("the output %s, at %s".formatted(output, place));
+            Matcher folder = REFUSED_TO.matcher(url);
+            if (folder.find()) {
+              places.add(
+                  "the records that %s has set aside, in %s".formatted(output, folder.group(1)));
+            } else if (SET_ASIDE.matcher(url).find() && place.startsWith("postgres")) {
+              places.add(
+                  "the rows that %s has set aside, in reprise_refused beside %s"
+                      .formatted(output, place));
+            }
+          });
     }
     places.add("backups, forks, fetched bundles and kept tests that were made before now");
     return "These are not purged, so erase the records there yourself if you must:\n  - "

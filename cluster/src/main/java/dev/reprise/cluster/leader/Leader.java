@@ -738,7 +738,10 @@ public final class Leader {
    */
   private @Nullable String failureAndHoldup(History now) {
     String failure = restarts.failure();
-    if (failure != null && !restarts.crashed() && attempt != null && attempt.phase() == Phase.RUNNING) {
+    if (failure != null
+        && !restarts.crashed()
+        && attempt != null
+        && attempt.phase() == Phase.RUNNING) {
       return Objects.requireNonNullElse(attempt.delay(), "it runs again, and has yet to commit")
           + ". The reason for its last restart was: "
           + failure;

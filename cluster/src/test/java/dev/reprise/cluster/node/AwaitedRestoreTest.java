@@ -8,19 +8,19 @@ import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.client.ClusterClient;
 import dev.reprise.client.RestoreChoice;
 import dev.reprise.client.TableChoice;
 import dev.reprise.client.Upgrade;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.FileTrees;
+import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.Submission;
-import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -350,10 +350,12 @@ class AwaitedRestoreTest {
             "tight", Json.MAPPER.treeToValue(json, Submission.class), stopped.version().plan());
     manifest.append(stopped, stopped.fence(), System.currentTimeMillis(), List.of(tight));
     try (var cluster = new TestCluster(dir, 1)) {
-      long listed = stopped.epochs().stream().filter(it -> it.status() == Epoch.Status.LISTED).count();
+      long listed =
+          stopped.epochs().stream().filter(it -> it.status() == Epoch.Status.LISTED).count();
       assertThat(cluster.client.resume("p").listed()).isPositive().isEqualTo(listed);
       assertThat(refusal(cluster.client, "p", MOVED)).isNull();
-      eventually(() -> manifest.read().epochs().stream().anyMatch(it -> it.status() == Epoch.Status.EXPIRED));
+      eventually(() ->
+          manifest.read().epochs().stream().anyMatch(it -> it.status() == Epoch.Status.EXPIRED));
     }
   }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.fixtures.KnownBug;
 import dev.reprise.protocol.PipelineStatus;
-import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.PipelineStatus.Behind;
+import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
 import dev.reprise.store.manifest.Setbacks;
 import dev.reprise.store.manifest.Setbacks.Lag;
@@ -182,7 +182,8 @@ class KeepingUpTest {
     run(10, 0);
     rig.status(new Request.Switch("p", false, 1));
     run(3, 0);
-    assertThat(rig.status("p").setbacks().restarts().getLast().reason()).isEqualTo("it was stopped");
+    assertThat(rig.status("p").setbacks().restarts().getLast().reason())
+        .isEqualTo("it was stopped");
   }
 
   @Test

@@ -72,7 +72,8 @@ final class Orders {
   private void changing(History before, Change change) {
     List<Entry> entries = new ArrayList<>(change.entries());
     // A second stop is counted by this pair, which leaves the pipeline stopped.
-    int pair = Collections.indexOfSubList(entries, List.of(new Entry.Resumed(), new Entry.Stopped()));
+    int pair =
+        Collections.indexOfSubList(entries, List.of(new Entry.Resumed(), new Entry.Stopped()));
     if (pair >= 0 && before.stopped()) {
       entries.remove(pair);
     }

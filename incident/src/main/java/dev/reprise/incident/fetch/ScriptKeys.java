@@ -59,14 +59,14 @@ final class ScriptKeys {
     Map<String, Shape> columns = new LinkedHashMap<>();
     Shape.of(key).members().forEach(it -> columns.put(it.jsonName(), it.shape()));
     return typed.isArray()
-            ? columns.values().stream().allMatch(ScriptKeys::isText)
-            : typed.properties().stream()
-                .anyMatch(it -> {
-                  Shape column = columns.get(it.getKey());
-                  return column == null
-                      ? columns.keySet().stream().noneMatch(typed::has)
-                      : it.getValue().isContainerNode() && isText(column);
-                });
+        ? columns.values().stream().allMatch(ScriptKeys::isText)
+        : typed.properties().stream()
+            .anyMatch(it -> {
+              Shape column = columns.get(it.getKey());
+              return column == null
+                  ? columns.keySet().stream().noneMatch(typed::has)
+                  : it.getValue().isContainerNode() && isText(column);
+            });
   }
 
   private static boolean isText(Shape column) {

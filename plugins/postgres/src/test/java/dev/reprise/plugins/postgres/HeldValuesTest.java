@@ -84,7 +84,13 @@ class HeldValuesTest {
             cases(Local.class, times, "2027-01-01T10:00", "2027-01-01T10:00:00.123456789"),
             cases(Day.class, times + ",date", "2027-01-01"),
             cases(Time.class, "time,text,char(30)", "10:00", "10:00:00.123456789"),
-            cases(Length.class, "interval,text", "PT0S", "PT-0.5S", "PT-1H-1M", "PT9000000H0.000001S"),
+            cases(
+                Length.class,
+                "interval,text",
+                "PT0S",
+                "PT-0.5S",
+                "PT-1H-1M",
+                "PT9000000H0.000001S"),
             cases(Text.class, "interval", "1 mon -30 days", "1 day 02:00", "25:00"),
             cases(Letter.class, "char(1),char(3),text", " ", "a"),
             cases(Text.class, numbers + ",jsonb,interval", "12345.67"))
