@@ -60,7 +60,7 @@ public enum Example {
           "--in", "rules=" + in.resolve("rules") + "?rate=5&awaited=false");
     }
 
-    /** The charges wait for the whole table, as they do by default. */
+    // The charges wait for the whole table, as they do by default.
     @Override
     String inOddTurns(String option) {
       return option.replace("rate=5&awaited=false", "rate=20");
