@@ -21,7 +21,7 @@ A second tester then tried those mends, and found more.
 | Passed a new key on one of three edges, and one behind `reversed()` | Each edge is matched only once, and a reversed comparator is turned back. |
 
 Those have six more cases in the test below. We did not run them without the fix, but the tester's scripts failed. 
-A third tester found five more, two of them worse than in 0.7.0.
+A third tester found seven more, four of them worse than in 0.7.0.
 
 | It passed | Fix |
 |---|---|
@@ -29,9 +29,10 @@ A third tester found five more, two of them worse than in 0.7.0.
 | The `name()` of an enum constant that was renamed | That call counts with the enum's code. |
 | Any change to an aggregate that fills or changes its total in place | Such a one counts by a digest of its code. |
 | A change in the body of an enum constant | Those bodies are followed. |
-| One case taking another's key, and a static map of functions | [The rules for conditions and for the defining code](some-changes-were-only-sampled.md) cover them. |
+| A change in a filter that sets a field which an earlier step sets too | A filter counts if its own code sets any field. |
+| One case taking another's key, a static map of functions, and a formatter's zone | [The rules for conditions and for the defining code](some-changes-were-only-sampled.md) cover them. |
 
-The first two got through because an equal expression was trusted where no sample had reached the operator. It now is only if the key is copied from fields, or all the code before it is the same. So a fix before a computed key asks, as in 0.7.0, if no sample gets there.
+Those four got through because an equal expression was trusted where no sample had reached the operator. It now is only if the key is copied from fields, or all the code before it is the same. So a fix before a computed key asks, as in 0.7.0, if no sample gets there.
 
 **Test.** The first eleven cases of `OriginChangesTest.onlyAChangeOfTheKeyCastsDoubt` all failed without the fix. The hosted lambda has the tester's script and the Flink scenario of `faults/promises`, which had been eased with `--keep-state` and is as it was again. Nothing in CI tests that `upgrade` takes all its samples.
 

@@ -79,6 +79,33 @@ class KeptLinesIT {
         .contains(line);
   }
 
+  /** A record of the key lies between production's two timers, and the fix's are both later. */
+  @Test
+  void norIsItIfTheChainEndsBeforeAnyOfTheFixsTimers() throws Exception {
+    Path in = Files.createFile(Files.createDirectory(dir.resolve("in")).resolve("a.jsonl"));
+    pay(0, 1, false);
+    pay(2, 2, false);
+    input.append(other(11));
+    pay(11, 3, false);
+    Files.writeString(in, input + other(13));
+    Path jar = PipelineJar.of(dir, TimedVisits.class);
+    shell.ok(
+        "submit",
+        jar,
+        "--name=p",
+        "--in=in=in?follow=true",
+        "--out=out=out",
+        "--parallelism=1",
+        "--set=kind=orders");
+    Outputs.await(dir.resolve("out"), 2);
+    shell.ok("stop", "p");
+    String id =
+        shell.ok("find", "p", "--field=cents=2", "--json").json().getFirst().get("id").asText();
+    shell.ok("fetch", "p", "--chain", id, "-o", "p.bundle");
+
+    assertThat(keep("longer").exitedWith(3).err()).contains("which line", "more epochs");
+  }
+
   private static String other(int second) {
     return "{\"user\":\"bob\",\"ts\":%d,\"cents\":0,\"card\":false}\n"
         .formatted(1_767_225_600_000L + second * 1000L);

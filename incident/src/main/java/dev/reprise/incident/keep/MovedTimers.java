@@ -25,13 +25,18 @@ final class MovedTimers {
   /** A timer that only the fix has, and that sends something. */
   record Added(int index, List<List<String>> outputs) {}
 
-  /** A timer that only production had, as the {@code nth} since its key's last record. */
-  private record Dropped(int lastRecord, int nth) {}
+  /**
+   * A timer that only production had, as the {@code nth} since its key's last record.
+   *
+   * @param ofAll its place among all such timers of the key
+   */
+  private record Dropped(int lastRecord, int nth, int ofAll) {}
 
   private final List<Added> added = new ArrayList<>();
   private final Map<Integer, Dropped> dropped = new HashMap<>();
   private int lastRecord = -1;
   private int droppedSince;
+  private int droppedInAll;
 
   /** Takes the key's next changed event, with what the fix sends for it. */
   void note(int index, Pairing.Pair pair, List<List<String>> outputs) {
@@ -39,15 +44,17 @@ final class MovedTimers {
       lastRecord = index;
       droppedSince = 0;
     } else if (pair.is() == null) {
-      droppedSince += pair.either().event().outputs().isEmpty() ? 0 : 1;
-      dropped.put(index, new Dropped(lastRecord, droppedSince));
+      int sends = pair.either().event().outputs().isEmpty() ? 0 : 1;
+      droppedSince += sends;
+      droppedInAll += sends;
+      dropped.put(index, new Dropped(lastRecord, droppedSince, droppedInAll));
     } else if (pair.was() == null && !outputs.isEmpty()) {
       added.add(new Added(index, outputs));
     }
   }
 
   private Dropped of(SuspectEvents.Target target) {
-    return dropped.getOrDefault(target.index(), new Dropped(target.index(), 1));
+    return dropped.getOrDefault(target.index(), new Dropped(target.index(), 1, 1));
   }
 
   private Stream<Added> sinceTheLastRecord(SuspectEvents.Target target) {
@@ -94,6 +101,11 @@ final class MovedTimers {
               .anyMatch(it -> added.stream().noneMatch(old -> old.outputs.contains(it)));
     }
     return inPlaceOf(target).stream().allMatch(it -> sent.containsAll(it.outputs));
+  }
+
+  /** How many timers a test must fire to be sure of the target's, or 0 if the bundle has that. */
+  int toRunOnFor(SuspectEvents.Target target) {
+    return sinceTheLastRecord(target).findAny().isEmpty() ? of(target).ofAll - added.size() : 0;
   }
 
   /** Whether it is one of several timers, of which the bundle shows too few to tell its line. */

@@ -10,6 +10,7 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
+import dev.reprise.state.KeyedState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -93,7 +94,7 @@ record Shrinker(
           test = allowingSilence().confirm(search.ofTheStateAlone(), fetched);
         }
         if (test != null) {
-          if (test.second() == null && !suspects.surelyHasRealValues(target, test.after())) {
+          if (test.second() == null && !surelyHasTheLine(test, target, suspects)) {
             throw new CannotVerify(
                 "the bundle has too little to show which line the fix gives in place of that of %s. Fetch it again with more epochs, or test it whole, with Incident.file"
                     .formatted(target.id()));
@@ -112,6 +113,30 @@ record Shrinker(
         }
       }
       throw ran.doubt() == null ? changesNothing(fetched) : new CannotVerify(ran.doubt());
+    }
+  }
+
+  private boolean surelyHasTheLine(Shrunk test, SuspectEvents.Target target, SuspectEvents suspects)
+      throws IOException, CannotVerify {
+    if (!suspects.surelyHasRealValues(target, test.after)) {
+      return false;
+    }
+    int needed = suspects.timersToRunOnFor(target, test.after);
+    if (needed < 2) {
+      return true;
+    }
+    // Time runs on only to the key's first timer, which may be that of an earlier line.
+    try (Bundle bundle = Bundle.open(test.file)) {
+      StateTrail trail = StateTrail.of(bundle, fixed, scratch);
+      String operator = target.id().operator();
+      List<Long> old = StateTrail.of(bundle, buggy, scratch).timersThatSend(operator, target.key());
+      long fired =
+          trail.timersThatSend(operator, target.key()).stream()
+              .filter(it -> !old.contains(it))
+              .count();
+      return fired == 0
+          || fired >= needed
+          || trail.lastWake(operator, target.key()) == KeyedState.NO_WAKE;
     }
   }
 

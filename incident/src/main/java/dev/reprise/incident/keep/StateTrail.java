@@ -10,6 +10,7 @@ import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Pairing;
@@ -70,6 +71,16 @@ record StateTrail(List<HandledEvent> events) {
         .mapToLong(it -> requireNonNull(it.after()).wake())
         .findFirst()
         .orElse(KeyedState.NO_WAKE);
+  }
+
+  /** The times of the timers of a key that send something. */
+  List<Long> timersThatSend(String operator, Bytes key) {
+    return events.stream()
+        .filter(it -> it.log().operator().equals(operator) && it.event().key().equals(key))
+        .map(HandledEvent::event)
+        .filter(it -> it.kind() == Event.Kind.TIMER && !it.outputs().isEmpty())
+        .map(it -> Event.first(it.input()).time())
+        .toList();
   }
 
   /** The lines of an approved file for the events with these ids. */

@@ -217,6 +217,13 @@ final class SuspectEvents implements EventChanges.Listener {
         && timersOf(target).filter(it -> it.isInDoubt(target, sentBeside(target, test))).isEmpty();
   }
 
+  /** As {@link MovedTimers#toRunOnFor}, but 0 if the fix still gives the target's line. */
+  int timersToRunOnFor(Target target, Transcript test) {
+    return sentBeside(target, test).containsAll(target.wrong)
+        ? 0
+        : timersOf(target).map(it -> it.toRunOnFor(target)).orElse(0);
+  }
+
   private static List<List<String>> sentBeside(Target target, Transcript test) {
     return test.outputsOf(target.id.operator()).map(Transcript.Output::content).toList();
   }

@@ -172,11 +172,14 @@ final class Origins {
   }
 
   private Past then(Past past, @Nullable Object... functions) {
-    CodeDigest digest = digestOf(functions);
+    return after(past, digestOf(functions));
+  }
+
+  private static Past after(Past past, CodeDigest digest) {
     String own = digest.finish();
-    digest.written.addAll(past.written);
-    return new Past(
-        CodeDigest.of(past.code + own), CodeDigest.of(past.routes + own), digest.written);
+    Set<String> written = new HashSet<>(digest.written);
+    written.addAll(past.written);
+    return new Past(CodeDigest.of(past.code + own), CodeDigest.of(past.routes + own), written);
   }
 
   private Set<ValueOrigin> apply(
@@ -364,12 +367,13 @@ final class Origins {
   }
 
   private Point filtered(Point at, Object keep) {
-    Past past = then(at.past, keep);
+    CodeDigest own = digestOf(keep);
+    Past past = after(at.past, own);
     Set<ValueOrigin> kept = new LinkedHashSet<>(at.records);
     if (keep instanceof FusedStep.OfClass<?> only) {
       kept.removeIf(it -> it instanceof Made made && !only.type().isAssignableFrom(made.type()));
     }
-    boolean changes = !past.written.equals(at.past.written);
+    boolean changes = !own.written.isEmpty();
     return new Point(changes ? past : new Past(at.past.code, past.routes, past.written), kept);
   }
 
