@@ -31,7 +31,7 @@ A hosted function's records are never followed, so a fix of one asks for each op
 
 [What was at first only sampled](bugs/some-changes-were-only-sampled.md) is now followed, in `try`, `repair` and `TestPipeline` too.
 
-The analysis trusts that no reflection sets a field, and that no filter changes a record's list in place.
+The analysis trusts that no reflection sets a field, and that no filter stores into a record's array.
 
 ## What the first tester found
 

@@ -14,7 +14,7 @@
 
 The maps have no `computeIfAbsent`. SQL and hosted functions are not tracked, and put back what they mean to store.
 
-**What it costs.** `put(k, t = new Tally()); t.count++` lost that change, as in 0.7.0, and [now fails](bugs/change-after-a-put-was-lost.md). A program of 0.7.0 that changes what it got, and relies on that being lost, answers differently once upgraded. No fix of the lost changes can avoid that, and the changelog lists such code.
+**What it costs.** `put(k, t = new Tally()); t.count++` [loses that change](bugs/change-after-a-put-is-lost.md), as in 0.7.0. A program of 0.7.0 that changes what it got, and relies on that being lost, answers differently once upgraded. No fix of the lost changes can avoid that, and the changelog lists such code.
 
 **Speed.** A scan no longer builds an index, since a key beyond all those seen so far can't be tracked yet. An index is built only after eight searches, so a scan and then an `add` builds none. What is put costs nothing more. In `TestPipeline`, 3,000 scans of 1,000 elements with a number and a string took these times for each element, in the last three of four rounds on a shared machine:
 

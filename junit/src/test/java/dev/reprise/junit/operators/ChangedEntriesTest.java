@@ -118,28 +118,19 @@ class ChangedEntriesTest {
   }
 
   @Test
-  void aChangeThatNoStateKeepsStopsTheEvent() {
+  void aChangeAfterAPutIsLostThoughNothingElseKeepsIt() {
     Consumer<KeyState<Tally>> put =
         state -> {
           var tally = new Tally();
           state.get(MAP).put(1, tally);
           tally.count++;
         };
-    Consumer<KeyState<Tally>> addedBesideAValue =
-        state -> {
-          var tally = new Tally();
-          state.set(new Tally());
-          state.get(LIST).add(tally);
-          tally.count++;
-        };
-    assertThatThrownBy(() -> after(List.of(put))).hasMessageContaining("'map' had stored a copy");
-    assertThatThrownBy(() -> after(List.of(addedBesideAValue))).hasMessageContaining("'list'");
-    assertThat(after(List.of(put.andThen(state -> state.get(MAP).remove(1)))))
-        .isEqualTo("[] [] []");
+    String stored = after(List.of(put));
+    KnownBug.breaks(() -> assertThat(stored).isEqualTo("[] [1] []"));
   }
 
   @Test
-  void soDoesOneToAnObjectThatALongLoopHasLetGo() {
+  void aChangeToAnObjectThatALongLoopHasLetGoStopsTheEvent() {
     int many = 300_000;
     List<Tally> all = new ArrayList<>();
     Consumer<KeyState<Tally>> fill =
@@ -234,7 +225,7 @@ class ChangedEntriesTest {
   }
 
   @Test
-  void aLaterStepMayChangeARecordThatWasAdded() {
+  void aRecordThatWasAddedMayBeChangedForTheOutput() {
     PipelineDefinition code =
         pipeline ->
             pipeline
@@ -249,13 +240,14 @@ class ChangedEntriesTest {
                     (tally, state, out) -> {
                       state.get(LIST).forEach(it -> tally.count += it.count);
                       state.get(LIST).add(tally);
+                      tally.count += 100;
                       out.emit(tally);
                     })
                 .map(Long.class, it -> it.count *= 10)
                 .writeTo("out");
     try (var test = TestPipeline.of(() -> code)) {
       assertThat(test.sendLines("in", "{\"count\":1}\n".repeat(3)).lines("out"))
-          .containsExactly("10", "20", "40");
+          .containsExactly("1010", "1020", "1040");
     }
   }
 

@@ -12,12 +12,10 @@ import dev.reprise.api.StateField;
 import dev.reprise.junit.TestPipeline;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -81,9 +79,6 @@ class EntriesModelTest {
   private final List<Held> held = new ArrayList<>();
   private @Nullable Tally value;
 
-  /** The count that each object had when this call last put it. */
-  private final IdentityHashMap<Tally, Long> lastPut = new IdentityHashMap<>();
-
   @ParameterizedTest
   @MethodSource("dev.reprise.junit.operators.Script#seeds")
   void randomProgramsFollowTheRule(long seed) {
@@ -118,7 +113,6 @@ class EntriesModelTest {
   /** With no steps, it reads all that there is. */
   private void call(KeyState<Tally> state, int steps, Random random) {
     held.clear();
-    lastPut.clear();
     held.add(new Held(new Tally(), new Tally()));
     if (steps == 0) {
       for (int read = 0; read < 5; read++) {
@@ -133,26 +127,8 @@ class EntriesModelTest {
       changed.expected.count += by;
       assertThat(held).allMatch(it -> it.real.count == it.expected.count);
     }
-    held.forEach(this::undoWhatNoStateKeeps);
     List.of(list, past, map, sorted).forEach(Rule::endCall);
     value = value == null ? null : new Tally(value.count);
-  }
-
-  /** Such a change would stop the event. */
-  private void undoWhatNoStateKeeps(Held object) {
-    Long count = lastPut.get(object.expected);
-    if (count != null
-        && object.expected != value
-        && Stream.of(list, past, map, sorted)
-            .noneMatch(it -> it.own.containsValue(object.expected))) {
-      object.real.count = count;
-      object.expected.count = count;
-    }
-  }
-
-  private Tally putting(Held given) {
-    lastPut.put(given.expected, given.expected.count);
-    return given.real;
   }
 
   private void step(KeyState<Tally> state, Random random) {
@@ -164,15 +140,15 @@ class EntriesModelTest {
     switch (random.nextInt(15)) {
       case 0 -> got(new Tally(key), new Tally(key));
       case 1, 2, 3 -> {
-        real.put(key, putting(given));
+        real.put(key, given.real);
         rule.put(key, given.expected);
       }
       case 4 -> {
-        state.get(LIST).add(putting(given));
+        state.get(LIST).add(given.real);
         list.add(given.expected);
       }
       case 5 -> {
-        state.get(PAST).add(new Was(putting(given)));
+        state.get(PAST).add(new Was(given.real));
         past.add(new Tally(given.expected.count));
       }
       case 6 -> {
@@ -195,7 +171,7 @@ class EntriesModelTest {
         // The loop has looked ahead by the time that the entry is replaced.
         var entries = real.iterator();
         if (entries.hasNext()) {
-          real.put(rule.own.firstKey(), putting(given));
+          real.put(rule.own.firstKey(), given.real);
           rule.put(rule.own.firstKey(), given.expected);
           got(entries.next().getValue(), valueOf(rule.own.firstEntry()));
         }

@@ -50,7 +50,7 @@ public final class ChangedEntries {
         // Otherwise the entry is the past of something that is stored elsewhere.
         if (!changed.stream().allMatch(kept::shareAnyWith)) {
           throw new IllegalStateException(
-              "an object was changed after the state '%s' had stored a copy of it, so the change would be lost. Put it after you change it, or else put a copy of your own"
+              "an object was changed after the state '%s' had let it go, over 32 MiB earlier in this call, so the change would be lost. Put it back after you change it"
                   .formatted(each.name));
         }
       }

@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects of one call of which a collection has only copies: those that were put, and those
- * that {@link TrackedValues} let go. A change to one is not stored, so it is looked for.
+ * The objects that {@link TrackedValues} has let go in one call. A change to one is not stored, so
+ * it is looked for.
  */
 final class Originals<V> {
   /** Past so many bytes of entries, an object is watched only while the function may hold it. */
@@ -23,13 +23,13 @@ final class Originals<V> {
     final byte[] key;
     final long hash;
 
-    /** That of the entry, which differs if decoding alone changes a value. */
-    final long storedHash;
+    /** That of the entry, or null for an object that was put, which may then be changed freely. */
+    final @Nullable Long storedHash;
 
     final @Nullable V held;
     final @Nullable WeakReference<V> loose;
 
-    Original(byte[] key, V value, long hash, long storedHash) {
+    Original(byte[] key, V value, long hash, @Nullable Long storedHash) {
       this.key = key;
       this.hash = hash;
       this.storedHash = storedHash;
@@ -53,10 +53,11 @@ final class Originals<V> {
     this.codec = codec;
   }
 
-  /** Watches an object whose bytes have just been written. */
-  void addWritten(byte[] key, V value, ByteWriter written) {
-    long hash = hashOf(written);
-    add(key, value, hash, hash, written.size());
+  /** Notes an object that has just been put, since it may be one that was let go. */
+  void addWritten(ByteWriter key, V value, ByteWriter written) {
+    if (!all.isEmpty()) {
+      add(key.toArray(), value, hashOf(written), null, written.size());
+    }
   }
 
   /** Watches an object whose entry is up to date, if it has one. */
@@ -69,7 +70,7 @@ final class Originals<V> {
     }
   }
 
-  private void add(byte[] key, V value, long hash, long storedHash, int size) {
+  private void add(byte[] key, V value, long hash, @Nullable Long storedHash, int size) {
     bytes += BYTES_TO_WATCH_ONE + size;
     all.add(new Original(key, value, hash, storedHash));
     if (bytes - bytesAtSweep > Math.max(MOST_BYTES_HELD, all.size() * BYTES_TO_WATCH_ONE / 2)) {
@@ -83,7 +84,7 @@ final class Originals<V> {
     for (int i = 0; i < all.size(); i++) {
       Original each = all.get(i);
       V value = each.value();
-      if (value != null && !isAsStored(each, value)) {
+      if (value != null && each.storedHash != null && !isAsStored(each, value)) {
         ByteReader stored = tree.get(each.key);
         if (stored != null && hashOf(stored) == each.storedHash) {
           changed.accept(value);

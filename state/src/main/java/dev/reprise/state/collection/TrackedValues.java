@@ -115,10 +115,9 @@ final class TrackedValues<V> extends EntryValues<V> {
 
   @Override
   void written(ByteWriter key, V value, ByteWriter encoded) {
-    byte[] place = key.toArray();
-    originals.addWritten(place, value, encoded);
+    originals.addWritten(key, value, encoded);
     if (!all.isEmpty()) {
-      Tracked replaced = at(place);
+      Tracked replaced = at(key.toArray());
       release(replaced);
       if (replaced == null || replaced.value != value) {
         release(of(value));

@@ -23,6 +23,7 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
+import java.nio.Buffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -57,10 +58,17 @@ final class CodeDigest {
   private static final int PLAIN_LEVELS = 4;
   private static final Pattern CHANCE =
       Pattern.compile("nanoTime|currentTimeMillis|now|random(UUID)?|next(Int|Long|Double)");
+  private static final Pattern CHANGES =
+      Pattern.compile(
+          "(add|remove|retain|put|set|replace|compute|poll|offer)\\w*|clear|merge|push|pop|sort|fill"
+              + "|reverse|shuffle|swap|rotate");
   private static final Pattern IDENTITY = Pattern.compile("@\\p{XDigit}{4}");
 
   /** The names of the fields that the code may set outside a constructor. */
   final Set<String> written = new HashSet<>();
+
+  /** Whether the code has a call that may change one of the JDK's collections. */
+  boolean mayChangeCollections;
 
   private final Inspected version;
   private final Bytecode code;
@@ -228,7 +236,9 @@ final class CodeDigest {
       boolean byIdentity = IDENTITY.matcher(text).find();
       write(byIdentity ? "" : text);
       // A value such as a URI says all in its text, where a formatter leaves out its zone.
-      if (byIdentity || !(value instanceof Comparable || value instanceof Number)) {
+      if (byIdentity
+          || value instanceof Buffer
+          || !(value instanceof Comparable || value instanceof Number)) {
         addDefinition();
       }
     }
@@ -403,6 +413,11 @@ final class CodeDigest {
     if (virtual) {
       called.add(name + type.descriptorString());
       meet(declared);
+    }
+    if (!mayChangeCollections
+        && declared != null
+        && declared.getPackageName().equals("java.util")) {
+      mayChangeCollections = CHANGES.matcher(name).matches();
     }
     if (declared == Pipeline.class) {
       write(version.parameters);

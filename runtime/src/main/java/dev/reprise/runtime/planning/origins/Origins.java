@@ -157,7 +157,7 @@ final class Origins {
     Past past = then(Past.of(List.of()), function);
     Set<ValueOrigin> results = apply(past, function, kind, arguments);
     if (results.size() != 1 || !past.written.isEmpty()) {
-      return new Named(past.code);
+      return new Named(past.code, false);
     }
     ValueOrigin whole =
         new Calls(version, past.written)
@@ -199,7 +199,9 @@ final class Origins {
       List<ValueOrigin> arguments = Stream.concat(Stream.of(first), Stream.of(others)).toList();
       apply(past, function, kind, arguments).forEach(it -> results.add(from(arguments, it)));
     }
-    return results.size() > MOST_KINDS ? Set.of(from(results, new Named(past.code))) : results;
+    return results.size() > MOST_KINDS
+        ? Set.of(from(results, new Named(past.code, false)))
+        : results;
   }
 
   /**
@@ -373,7 +375,7 @@ final class Origins {
     if (keep instanceof FusedStep.OfClass<?> only) {
       kept.removeIf(it -> it instanceof Made made && !only.type().isAssignableFrom(made.type()));
     }
-    boolean changes = !own.written.isEmpty();
+    boolean changes = !own.written.isEmpty() || own.mayChangeCollections;
     return new Point(changes ? past : new Past(at.past.code, past.routes, past.written), kept);
   }
 

@@ -136,7 +136,7 @@ sealed interface ValueOrigin {
         made.fields.forEach((field, it) -> fields.put(field, settled(it, name + "." + field)));
         yield new Made(made.type, fields);
       }
-      case Mark _, Held _ -> new Named(name);
+      case Mark _, Held _ -> new Named(name, false);
     };
   }
 

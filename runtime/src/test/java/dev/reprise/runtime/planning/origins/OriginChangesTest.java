@@ -171,11 +171,11 @@ class OriginChangesTest {
   }
 
   @Test
-  void aKeyIsPlainOnlyIfItIsCopiedOrKnownByAllItsCode() throws IOException {
+  void aKeyIsPlainOnlyIfItIsCopied() throws IOException {
     OriginChanges changes = edited("n * 2", "n * 3");
     assertThat(OPERATORS)
         .filteredOn(it -> !changes.onlyCopiesKeysOf(it))
-        .containsExactly("bucket", "pair", "card", "window", "ofWindow");
+        .containsExactly("bucket", "pair", "tag", "card", "place", "window", "ofWindow");
   }
 
   @ParameterizedTest
@@ -271,6 +271,7 @@ class OriginChangesTest {
           sales.keyBy(it -> nulls.compare(it, it) > 0 ? "" : it.card()) | it.cents() / 7 | it.cents() / 8
           sales.keyBy(it -> current.get() + it.card()) | "held" | "kept"
           sales.map(Box.class, it -> { var box = new Box(); box.id = it.card(); return box; }).filter(box -> { box.id = box.id.trim(); return true; }).keyBy(box -> box.id) | trim() | strip()
+          sales.map(Box.class, it -> new Box()).filter(box -> !box.stops.remove("hub")).keyBy(box -> box.stops.getFirst()) | "hub" | "depot"
           sales.keyBy(it -> it.tier().name()) | GOLD, | @JsonName("GOLD") AMBER,
           sales.keyBy(it -> it.tier().of(it)) | "" + sale.shop() | "" + sale.card()
           sales.keyBy(it -> Ways.WAYS.get("a").apply(it)) | way -> way.card() | way -> way.shop()
@@ -292,7 +293,7 @@ class OriginChangesTest {
           static class Formats { static final java.text.NumberFormat NUMBERS = new java.text.DecimalFormat(); }
           static final Settings SETTINGS = new Settings();
           record Rule(String id) {}
-          public static class Box { public String id; }
+          public static class Box { public String id; public List<String> stops = new ArrayList<>(); }
           static final List<Rule> RULES = new ArrayList<>();
           static class Settings { long size; }
           static class Start { static final long AT = System.nanoTime(); static void touch() {} }
