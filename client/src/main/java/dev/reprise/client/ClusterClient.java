@@ -416,23 +416,7 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Every pipeline, by name. */
   public List<PipelineStatus> status() throws IOException {
-    var leaders = List.copyOf(new TreeMap<>(overview().leaders()).entrySet());
-    List<Reply> replies =
-        Parallel.map(
-            Thread.ofPlatform().daemon()::start,
-            leaders,
-            leader -> router.ask(new Request.Status(leader.getKey()), leader.getValue()));
-    List<PipelineStatus> all = new ArrayList<>();
-    for (int i = 0; i < replies.size(); i++) {
-      Reply reply = replies.get(i);
-      if (reply instanceof Reply.Done(PipelineStatus status)) {
-        all.add(status);
-      } else if (reply instanceof Reply.Refused(String why)) {
-        var led = leaders.get(i);
-        all.add(PipelineStatus.broken(led.getKey(), led.getValue().address(), why));
-      }
-    }
-    return all;
+    return new StatusRound(this::overview, router::ask).all();
   }
 
   public PipelineStatus status(String name) throws IOException {
