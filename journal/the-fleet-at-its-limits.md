@@ -6,3 +6,52 @@
 2. When one store server of a cluster with 4,000 pipelines on 240 nodes has a third of its speed for three minutes, do under 1% restart, and does `status` answer within 15 s?
 
 One machine has shown that 100 pipelines on 12 nodes stay calm. It can't say more: verdicts of sickness go by chance among many nodes, whose hosts differ, and its 32 cores can carry neither load.
+
+## The answers
+
+**All output was right in three runs, and a slow server set off no storm. The first question's gate on restarts was missed,** by one restart and then by two.
+The machines were virtual, and their traffic went through tunnels on their own cores. Hosts took about a tenth of a worker's time in the first test, and half of some. Each figure is from one run, and 0.7.0's are from other machines.
+
+## 400 pipelines on 60 nodes
+
+Workers and MinIO servers had two cores each. `bench/fleet submit --state-gb 40 --retain-seconds 420` ran for two minutes at 2M events a second, and for ten at 6M. By then the state's files took over 80 GB.
+Seven faults came 75 s apart: power losses of a worker and of the controller, cuts of one machine and of six, a slow and lossy link, and pauses of a worker and of a server.
+
+| | 0.7.0, in five minutes at 6M | First run, 24 servers | Second run, 32 servers |
+|---|---|---|---|
+| Verdicts of sickness | 35 | 1 | 3 |
+| **Restarts with no fault of ours** (gate: none) | 13 | **1** | **2** |
+| Changes of leader; planned ones for this release | 445 | 120 | 158 |
+| The widest over 30 s behind, after a fault's minute (gate: never) | Behind for most of the time | At no commit | Never, by its watermark every 3 s |
+| The most that it was behind | A minute | 79 s, by `status` | 38 s |
+| Recovery from the last four faults: median, slowest | 5.2 s, 9.2 s for all seven | 5.1 s, 8.3 s | 5.4 s, 7.4 s |
+| Gaps | None | About 540, as the store filled | 1, on a node that was cut off |
+| Lines checked, all right | 85M | 88M | @LINES@ |
+| Tasks' epochs replayed; diverged | | 2,501; none | @AUDIT@; none |
+| The servers' cores, busy: median, busiest | | 35%, 49% | 26%, 56% |
+
+The first run's store was too small, so we ran it again. Of its audits, half ran out of time, and three could not verify a task, since reads from one server timed out.
+
+- **The first run's restart** was of an idle pipeline, on a node that had lost half of its time to its host. [That is mended](bugs/slow-machine-sets-the-pace.md#an-idle-pipeline-restarted-for-a-starved-node).
+- **The second's two** were of pipelines that had started five seconds before. Their node was fetching 70 MB a second, the tunnel and the host took its cores, and its tasks got 4% of their time. It was found sick, though the work was its own. **That is not mended.**
+- The controller ordered about 150 and 180 moves, mostly of small pipelines, to nodes with under half of the mean load. None cost a restart. Few can have gained anything, since the median worker was under half busy.
+- Three background samples of a first epoch ended with code 1. The same samples passed by hand, and we found no cause.
+
+## 4,000 pipelines on 240 nodes
+
+Each of 60 machines had four cores and four nodes, where 0.7.0's run gave them two cores. There were 16 servers, and input came at 2M events a second. A server was slowed by stopping it for 200 ms in each 300.
+
+| Phase | Restarts | `status` took | What else |
+|---|--:|--:|---|
+| Submitting, for 216 s | 0 | 3 to 4 s | Release 0.7.0 took 365 s, with 31 restarts. |
+| Input begins | 2 | 4 to 14 s | The busiest machines were full. Four nodes were found starved, and the controller fell silent and was replaced. |
+| **A server has a third of its speed for three minutes** | **0** | **4 to 7 s** | **Both gates are met.** No verdict and no gap. |
+| The same for the server that holds the cluster's term | 0 | 12 to 38 s | It had been two thirds busy, so it fell far behind. The controller changed. All caught up within 50 s of the end. |
+| The controller's machine loses power | 41 | 10 s | |
+| A third of the machines are cut off for 25 s | About 1,300 | **114 s** | No gap. Three more nodes were found starved in these two phases, at a cost of three restarts. |
+
+All 31M lines of all 4,000 pipelines were right, and the last two captures of 114 replayed identically. The last three phases were beyond the question, and showed this:
+
+- **`status` waited for a silent node once for each pipeline.** [That is mended](bugs/status-waits-for-each-pipeline-of-a-silent-node.md), but not run again at this size.
+- **Sweeps don't give way to a server that is slow and fails nothing.** Each lists every server, and so short a retention has 4,000 pipelines sweep every 210 s. On one machine, sweeps were 23 of about 55 calls that waited for the slow server. One sweep at a time on each node would still send it nearly as many. They should wait while the controller finds the store ailing, and then not all start at once. That is not built.
+- **One output stopped, and asked.** Two completions of uploads timed out, and MinIO then had neither the uploads nor their files. A leader can't tell that from a reader that took them. We did as `status` said, and the output was right.

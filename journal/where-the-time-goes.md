@@ -66,7 +66,7 @@ Three figures in a cell are for half of the workers, 90%, and the last. The time
 | 8b976552 | 13.7, 9.6 | 2.6 s, **23 s** | It began 37 s behind, after a task moved while merges filled the servers. In the last 190 s the worst wait was 5 s. | All 654,080 sampled lines right |
 | 50908d12 | 16.8, 11.8 | **47 s, 117 s** | It did not keep up, and the worst wait was 197 s. It showed 8.5M of each second's events. Tasks moved at about 15 barriers, and the leader was handed over at least three times. | The run was ended before its check |
 
-The load is lowered by what the hosts take, which was about 7%. We did not find why the second run fell behind. Its load was a quarter higher, and over twice that of 0.7.0's run, so it may simply be more than these machines can keep up.
+The load is lowered by what the hosts take, which was about 7%. The second run's logs later showed [12 handovers](bugs/slow-leader-loses-its-own-ban.md), each after a move that stopped everything. That is mended, but the run has not been repeated. Its load was a quarter higher, and over twice that of 0.7.0's run, so it may simply be more than these machines can keep up.
 
 
 ## The limit

@@ -30,3 +30,8 @@ would hit the threads that Reprise's own libraries start from a task. A plain re
 This was a lead from the first landing. The exception killed the try's thread, so the call was reported as a timeout. It is now described by `Thrown`. `LookupsTest.aFailureWhoseMessageThrowsIsStillAFailure` failed first, with no failure naming the exception.
 
 The fix caused [one more bug](long-range-cannot-be-split.md).
+
+## Still open: a task that moves
+
+Its threads stay until the attempt ends. We built no fix. A node's tasks share one copy of the classes, so a pool that one task made may be in a static field that the others use, and ending it would break them.
+A sound fix gives each task that arrives a copy of its own, once the code has made a thread, and ends that copy when the task leaves. All that takes an attempt to have one loader on a node would have to follow, such as the watch on the heap.
