@@ -17,17 +17,17 @@ The machines were virtual, and their traffic went through tunnels on their own c
 Workers and MinIO servers had two cores each. `bench/fleet submit --state-gb 40 --retain-seconds 420` ran for two minutes at 2M events a second, and for ten at 6M. By then the state's files took over 80 GB.
 Seven faults came 75 s apart: power losses of a worker and of the controller, cuts of one machine and of six, a slow and lossy link, and pauses of a worker and of a server.
 
-| | 0.7.0, in five minutes at 6M | First run, 24 servers | Second run, 32 servers |
+| | 0.7.0, with a shorter spell at 6M and one at 32M | First run, 24 servers | Second run, 32 servers |
 |---|---|---|---|
 | Verdicts of sickness | 35 | 1 | 3 |
 | **Restarts with no fault of ours** (gate: none) | 13 | **1** | **2** |
-| Changes of leader; planned ones for this release | 445 | 120 | 158 |
+| Changes of leader (here, only handovers) | 445 | 120 | 158 |
 | The widest over 30 s behind, after a fault's minute (gate: never) | Behind for most of the time | At no commit | Never, by its watermark every 3 s |
 | The most that it was behind | A minute | 79 s, by `status` | 38 s |
 | Recovery from the last four faults: median, slowest | 5.2 s, 9.2 s for all seven | 5.1 s, 8.3 s | 5.4 s, 7.4 s |
 | Gaps | None | About 540, as the store filled | 1, on a node that was cut off |
-| Lines checked, all right | 85M | 88M | @LINES@ |
-| Tasks' epochs replayed; diverged | | 2,501; none | @AUDIT@; none |
+| Lines checked, all right | 85M | 88M | 85M |
+| Tasks' epochs replayed; diverged | | 2,501; none | 921; none |
 | The servers' cores, busy: median, busiest | | 35%, 49% | 26%, 56% |
 
 The first run's store was too small, so we ran it again. Of its audits, half ran out of time, and three could not verify a task, since reads from one server timed out.
@@ -46,12 +46,12 @@ Each of 60 machines had four cores and four nodes, where 0.7.0's run gave them t
 | Submitting, for 216 s | 0 | 3 to 4 s | Release 0.7.0 took 365 s, with 31 restarts. |
 | Input begins | 2 | 4 to 14 s | The busiest machines were full. Four nodes were found starved, and the controller fell silent and was replaced. |
 | **A server has a third of its speed for three minutes** | **0** | **4 to 7 s** | **Both gates are met.** No verdict and no gap. |
-| The same for the server that holds the cluster's term | 0 | 12 to 38 s | It had been two thirds busy, so it fell far behind. The controller changed. All caught up within 50 s of the end. |
+| The same for the server that holds the cluster's term | 0 | 12 to 38 s | It had been up to two thirds busy, so it fell far behind. The controller changed. All but one output caught up within 50 s of the end. |
 | The controller's machine loses power | 41 | 10 s | |
 | A third of the machines are cut off for 25 s | About 1,300 | **114 s** | No gap. Three more nodes were found starved in these two phases, at a cost of three restarts. |
 
 All 31M lines of all 4,000 pipelines were right, and the last two captures of 114 replayed identically. The last three phases were beyond the question, and showed this:
 
 - **`status` waited for a silent node once for each pipeline.** [That is mended](bugs/status-waits-for-each-pipeline-of-a-silent-node.md), but not run again at this size.
-- **Sweeps don't give way to a server that is slow and fails nothing.** Each lists every server, and so short a retention has 4,000 pipelines sweep every 210 s. On one machine, sweeps were 23 of about 55 calls that waited for the slow server. One sweep at a time on each node would still send it nearly as many. They should wait while the controller finds the store ailing, and then not all start at once. That is not built.
+- **Sweeps don't give way to a server that is slow and fails nothing.** Each lists every server, and so short a retention has 4,000 pipelines sweep every 210 s. On one machine, sweeps were 23 of about 60 calls that waited for the slow server. One sweep at a time on each node would still send it nearly as many. They should wait while the controller finds the store ailing, and then not all start at once. That is not built.
 - **One output stopped, and asked.** Two completions of uploads timed out, and MinIO then had neither the uploads nor their files. A leader can't tell that from a reader that took them. We did as `status` said, and the output was right.
