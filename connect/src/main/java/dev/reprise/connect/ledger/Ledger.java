@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  * b//PATTERN         below level 8, the time up to which files are older than the input
  * s/MILLIS/KIND      below level 8, the {@link Stray} verdict on a file of that kind and time
  * a//NAME            the time up to which release 0.7.0 had accounted for a log's archives
+ * w//NAME            the file that has a name while the last of that name is still being read
  * </pre>
  *
  * <p>The earlier generations of a name form a trie. Each is under the fewest of its marks that
@@ -323,6 +324,14 @@ public final class Ledger implements AutoCloseable {
   /** Null if the file left before traces were kept. */
   public @Nullable Trace traceOf(String name) throws IOException {
     return get(key('t', "", name), Trace.class);
+  }
+
+  public void noteWaiting(String name, List<FileRead> files) {
+    put(key('w', "", name), files);
+  }
+
+  public List<FileRead> waitingFor(String name) throws IOException {
+    return list(key('w', "", name), FileRead[].class);
   }
 
   public void noteCopy(String gone, String copy) {

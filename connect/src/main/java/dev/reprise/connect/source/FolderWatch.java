@@ -67,6 +67,7 @@ final class FolderWatch {
   private final RecentlyDeleted deleted;
   private final OpenLogs held;
   private final RotatedLogs rotated;
+  private final WaitingLogs waiting;
   private final @Nullable LogArchives archives;
   private final @Nullable RenamedBatches renamedBatches;
   private final boolean keepsAccounts;
@@ -163,6 +164,7 @@ final class FolderWatch {
     boolean areLogs = arrivals.areLogs() && Gate.DECLARED_FEEDS.isOpenAt(means.level());
     this.held = new OpenLogs(source);
     this.rotated = new RotatedLogs(source, means, deleted, held, areLogs, gone::add);
+    this.waiting = new WaitingLogs(source, means, rotated);
     boolean hasArchives =
         !source.remote
             && (keepsAccounts ? answers.feed() != Feed.BATCHES : areLogs && isOnlyAppendedTo());
@@ -306,6 +308,9 @@ final class FolderWatch {
     open.put(name, file);
     hold(file);
     toPatrol.add(file);
+    if (!started) {
+      waiting.restore(name);
+    }
     FileGeneration before = started || source.remote ? null : means.ledger().use(name).last();
     if (before != null) {
       deleted.replaced(new FileRead(name, before.length(), before.note(), before.lines(), 0));
@@ -410,7 +415,10 @@ final class FolderWatch {
         compare();
       } catch (IOException e) {
         seen.await(); // So that the failure does not outrun the note of its cause.
-        throw archives == null || started ? e : archives.explain(e, listing, committed.stream());
+        // The archive of a log that is being read on is not what stops the input.
+        throw archives == null || started || open.values().stream().anyMatch(it -> it.leaving != null)
+            ? e
+            : archives.explain(e, listing, committed.stream());
       }
     }
     if (!started) {
@@ -512,6 +520,7 @@ final class FolderWatch {
         }
       } else if (file.leaving != null && !waitsFor(file.name)) {
         file.closeRemains(); // Another file carries it on.
+        waiting.forget(file.name);
       }
     }
     Set<FileId> followed = open.values().stream().map(FollowedFile::id).collect(Collectors.toSet());
@@ -566,7 +575,10 @@ final class FolderWatch {
     if (file.leaving == null) {
       return false;
     }
-    file.leaving.watchName(file.name, listing, source);
+    if (!waitsFor(file.name)) {
+      file.leaving.nameWasFree |= !listing.inputs.containsKey(file.name);
+      waiting.watch(file, listing);
+    }
     return !file.leaving.isRead;
   }
 
@@ -593,8 +605,21 @@ final class FolderWatch {
     } else if (rest == null && archives != null && rotated.areDeclared() && file.gaveRecords()) {
       rest = archives.restOf(file.name, file.read, listing);
     }
-    long length = rest == null ? 0 : rest.lengthIfBeyond(file.read);
-    if (rest == null || length == 0 || fateOf(file, recent).wasRenamed()) {
+    try {
+      if (rest != null) {
+        leaveIfNeeded(file, rest, recent);
+      }
+    } finally {
+      if (rest != null && file.leaving == null && held.of(file.id()) == null) {
+        rest.close();
+      }
+    }
+  }
+
+  private void leaveIfNeeded(FollowedFile file, Remains rest, List<String> recent)
+      throws IOException {
+    long length = rest.lengthIfBeyond(file.read);
+    if (length == 0 || fateOf(file, recent).wasRenamed() || isCarriedOn(file, rest, length)) {
       return;
     } else if (arrivals.statusOf(file.name) != null) {
       file.owe(); // Nothing can judge whether its first records are new.
@@ -606,6 +631,13 @@ final class FolderWatch {
       }
     }
     file.leave(rest, length);
+  }
+
+  /** Whether the file that has its name has all its bytes, as after a move to another disk. */
+  private boolean isCarriedOn(FollowedFile file, Remains rest, long length) throws IOException {
+    return listing.inputs.containsKey(file.name)
+        && !(repeatsAreNew() && file.hasSuccessorIn(listing))
+        && rest.startFile(source.folder, file.name, length);
   }
 
   private static boolean hasLeftItsNameFree(FollowedFile file) {
@@ -660,6 +692,7 @@ final class FolderWatch {
     boolean nameWasFree = hasLeftItsNameFree(file);
     file.gone = true;
     file.closeRemains();
+    waiting.forget(file.name);
     open.remove(file.name);
     gone.add(file.name);
     seen.gone(file.name);

@@ -97,7 +97,9 @@ final class OwedFiles {
       String name = nameOf(reached.traits().id());
       if (name != null && !listing.inputs.containsKey(name)) {
         throw FileFate.renamedAway(source, partition, name);
-      } else if (name == null || !reached.isLastIn(source.folder, name)) {
+      } else if (name == null
+          || !reached.isLastIn(source.folder, name)
+          || reached.wasCutUnreadIn(source.folder, name)) {
         missing.add(partition);
       }
     }

@@ -141,6 +141,11 @@ record ReadSoFar(
     }
   }
 
+  /** Whether none of a file was read, and it lacks the bytes that it was seen to have. */
+  boolean wasCutUnreadIn(Store folder, String file) throws IOException {
+    return offset == 0 && traits.end().isMissingFrom(folder, file);
+  }
+
   /** Whether a file is there, and starts with all that was read. */
   boolean startsFile(Store folder, String file) throws IOException {
     try {

@@ -4,15 +4,20 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
 import dev.reprise.store.Temporary;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 
 /** The bytes of a log by another way than its name, so that they can be read once it has gone. */
 final class Remains implements AutoCloseable {
+  private static final int PIECE_BYTES = 1 << 20;
+
   private final FileChannel channel;
 
   Remains(FileChannel channel) {
@@ -56,6 +61,25 @@ final class Remains implements AutoCloseable {
           : 0;
     } catch (IOException _) {
       return 0;
+    }
+  }
+
+  /** Whether a file starts with so many of them. */
+  boolean startFile(Store folder, String file, long length) throws IOException {
+    var own = ByteBuffer.allocate(PIECE_BYTES);
+    var other = ByteBuffer.allocate(PIECE_BYTES);
+    try {
+      for (long at = 0; at < length; at += PIECE_BYTES) {
+        int piece = (int) Math.min(PIECE_BYTES, length - at);
+        if (read(at, own.clear().limit(piece)) != piece
+            || folder.read(file, at, other.clear().limit(piece)) != piece
+            || !Arrays.equals(own.array(), 0, piece, other.array(), 0, piece)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 

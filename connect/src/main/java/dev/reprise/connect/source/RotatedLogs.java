@@ -150,7 +150,8 @@ final class RotatedLogs {
       String log = RotatedName.logOf(each.getKey());
       for (ReadSoFar reached : each.getValue()) {
         String path = pathOf(log, reached, listing);
-        if (path != null) {
+        if (path != null
+            && !(RotatedName.is(each.getKey()) && reached.wasCutUnreadIn(source.folder, path))) {
           FileTraits traits = reached.traits().unread();
           ReadSoFar unread = ReadSoFar.of(Cursor.START).with(reached.version(), false).with(traits);
           adopt(new FileRead(log, 0, unread.cursor().note(), 0, 0), path, listing);

@@ -205,7 +205,7 @@ public final class SeenFiles {
   }
 
   /** The file must still have what was read of it. */
-  private void expect(FileRead file) {
+  void expect(FileRead file) {
     if (!file.saysMendable()) {
       rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
       undone.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));

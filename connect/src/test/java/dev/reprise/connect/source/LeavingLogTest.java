@@ -3,6 +3,7 @@ package dev.reprise.connect.source;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -142,6 +143,79 @@ class LeavingLogTest {
       run.commit();
       Files.delete(in.resolve("app.log"));
       assertThatThrownBy(run::commit).hasMessageContaining("was deleted again");
+    }
+  }
+
+  /** The first log has a backlog and an archive, and a task has listed the next. */
+  private Followers followOneThatWaits() throws IOException {
+    var run = follow("rotated");
+    appendAndRemove("app.log", "2\n", "compressed");
+    Files.writeString(in.resolve("app.log"), "3\n");
+    return run.commit().commit();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"deleted, true", "deleted, false", "truncated, true", "truncated, false"})
+  void thatStopLastsUntilItsLinesAreGivenUp(String how, boolean whileTasksRun) throws IOException {
+    try (var run = followOneThatWaits()) {
+      if (how.equals("deleted")) {
+        FileClock.deleteOnceOlder(in.resolve("app.log"));
+      }
+      Files.writeString(in.resolve("app.log"), "4\n");
+      if (whileTasksRun) {
+        assertThatThrownBy(run::commit).hasMessageContainingAll("app.log", "lost=");
+      }
+      assertThatThrownBy(run.start(2)::readAll).hasMessageContaining("lost=/rotated/");
+      String stop = catchThrowable(run.start(1)::readAll).getMessage();
+      String url = run.url;
+      run.url += "&" + stop.substring(stop.lastIndexOf("lost=")).split(" ", 2)[0];
+      assertThat(settle(run.start(2)).committed).containsExactly("1", "2", "4");
+      run.url = url;
+      assertThat(settle(run.start(1)).problem()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatIsRotatedWhileItWaitsIsRead(boolean whileTasksRun) throws IOException {
+    try (var run = followOneThatWaits()) {
+      Files.move(in.resolve("app.log"), in.resolve("app.log.1"));
+      Files.writeString(in.resolve("app.log"), "4\n");
+      (whileTasksRun ? run : run.start(2)).commit();
+      Files.delete(in.resolve("app.log.1"));
+      assertThat(settle(run).committed).containsExactlyInAnyOrder("1", "2", "3", "4");
+      assertThat(settle(run.start(3)).committed).hasSize(4);
+      assertThat(run.problem()).isEmpty();
+    }
+  }
+
+  @Test
+  void oneThatHasWaitedMayGoOnceItHasBeenRead() throws IOException {
+    try (var run = followOneThatWaits()) {
+      settle(run);
+      Files.delete(in.resolve("app.log"));
+      settle(run);
+      Files.writeString(in.resolve("app.log"), "4\n");
+      settle(run);
+      assertThat(settle(run.start(2)).committed).containsExactly("1", "2", "3", "4");
+      assertThat(run.problem()).isEmpty();
+    }
+  }
+
+  @Test
+  void aLogWithABacklogIsReadOnInItsCopyOnAnotherDisk() throws IOException {
+    try (var run = follow("rotated")) {
+      Path log = Files.writeString(in.resolve("app.log"), "2\n", APPEND);
+      run.commit();
+      Path copy = Files.createDirectory(elsewhere.resolve("new"));
+      Files.copy(log, copy.resolve("app.log"));
+      Files.setLastModifiedTime(copy.resolve("app.log"), Files.getLastModifiedTime(log));
+      Files.move(in, elsewhere.resolve("old"));
+      Files.move(copy, in);
+      run.commit();
+      Files.writeString(log, "3\n", APPEND);
+      assertThat(settle(run).committed).containsExactly("1", "2", "3");
+      assertThat(run.problem()).isEmpty();
     }
   }
 }
