@@ -165,7 +165,7 @@ class LeavingLogTest {
       if (whileTasksRun) {
         assertThatThrownBy(run::commit).hasMessageContainingAll("app.log", "lost=");
       }
-      assertThatThrownBy(run.start(2)::readAll).hasMessageContaining("lost=/rotated/");
+      assertThatThrownBy(run.start(2)::readAll).hasMessageContaining("lost=%2Frotated");
       String stop = catchThrowable(run.start(1)::readAll).getMessage();
       String url = run.url;
       run.url += "&" + stop.substring(stop.lastIndexOf("lost=")).split(" ", 2)[0];

@@ -123,6 +123,7 @@ class MovedFilesTest {
     Files.writeString(sub.resolve("a"), "1\n");
     try (var run = follow()) {
       run.start(1).readAll().commit().close();
+      FileClock.deleteOnceOlder(Files.createFile(in.resolve(".tick")));
       Path next = Files.createDirectory(in.resolve(".next"));
       Files.writeString(next.resolve("a"), "1\n2\n");
       Files.delete(sub.resolve("a"));
