@@ -416,7 +416,9 @@ final class FolderWatch {
       } catch (IOException e) {
         seen.await(); // So that the failure does not outrun the note of its cause.
         // The archive of a log that is being read on is not what stops the input.
-        throw archives == null || started || open.values().stream().anyMatch(it -> it.leaving != null)
+        throw archives == null
+                || started
+                || open.values().stream().anyMatch(it -> it.leaving != null)
             ? e
             : archives.explain(e, listing, committed.stream());
       }

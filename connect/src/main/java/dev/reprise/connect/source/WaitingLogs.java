@@ -75,7 +75,8 @@ final class WaitingLogs {
             end == null ? FileEnd.UNKNOWN : end,
             List.of(),
             FileTraits.NONE.trail());
-    ReadSoFar next = ReadSoFar.of(Cursor.START).with(leaving.read.version() + 1, false).with(traits);
+    ReadSoFar next =
+        ReadSoFar.of(Cursor.START).with(leaving.read.version() + 1, false).with(traits);
     seen.saw(partitionOf(name, next), next);
     if (!next.equals(waiting.put(name, next)) && inLedger) {
       ledger.noteWaiting(name, List.of(unread(partitionOf(name, next), next)));
