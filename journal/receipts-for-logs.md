@@ -54,4 +54,6 @@ The promise now comes first wherever [both can't be had](limits-of-the-design.md
 | 1 s | 50 to 150 ms | 20 MB/s | 17 MB/s |
 | 2 s | 0.8 to 1.1 s | 750 kB/s | 380 to 500 kB/s, if a commit is two writes |
 
-Their tests now have quicker reads or lighter logs. The uploads also grew by about 350 lines, since a body that can wait needs a way through each client.
+A tester, a model, also showed that an idle neighbour with 100 ms epochs starves the logs of a pipeline with long ones, on a store that answers after 30 ms. That is open. Leaving idle pipelines out of the window would mend it, but their first record could then be delayed by more than two epochs.
+
+The table's tests are now expected to fail, beside others with quicker reads or lighter logs. The uploads also grew by about 350 lines, since a body that can wait needs a way through each client.

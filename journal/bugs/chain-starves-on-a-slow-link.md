@@ -26,3 +26,16 @@ With sixteen steps, the 200,000 records took 33 s in one run on a busy machine, 
 **What failed.** With [a span of four round trips](../paths/longer-span-for-distant-chains.patch), the case took 24 s. But a record of 100 ms passes for a round trip, so a barrier then waited 1.7 s behind such records, against the 1.2 s of `SlowConsumerTest`. Timing the link apart from the consumer would allow it.
 
 **Cost.** Release 0.5.0, whose queues had no bound in time, is still quicker. A node that has no producer for the last step learns nothing this way, and neither does one whose chain filters out nearly everything. Their queues grow by the long average alone.
+
+## The third try
+
+The link can be timed with no new message, as the time by which the last step's remote tasks answer later than its local one. A queue then counts what it took in four such round trips.
+
+| Simulated, with sixteen steps | 200,000 records take | Work that queues before a slow last step |
+|---|---|---|
+| As it is | 16.1 s | 7.8 s |
+| Four round trips, for remote queues | 14.0 s | 13.1 s |
+| Two, for local queues too | 11.1 s | 18.2 s |
+| Four, for local queues too | 8.9 s | 41.4 s |
+
+The last passed the case in 24 to 26 s, three times, but queues more than `DistantChainTest` allows. The second is kept as [a patch](../paths/time-the-link-by-the-last-step.patch), since the case has not been run with it on cores that were free.

@@ -242,6 +242,35 @@ class UploadScheduleTest {
     KnownBug.breaks(() -> assertThat(link.logsBehind()).isLessThan(2 * EPOCH));
   }
 
+  /** Release 0.7.0 kept up in each of these, with more in the link than the promise allows. */
+  @ParameterizedTest
+  @CsvSource({"0.05, 2e7, 0.02, 0.03", "0.5, 2e7, 0.02, 0.03", "1, 2e7, 0.05, 0.1"})
+  void heavyLogsOfShortEpochsFallBehindIfReadsAreAsSlowAsWrites(
+      double epoch, double rate, double answerTime, double answerSpread) {
+    var link = new SimulatedLink(1, epoch);
+    link.logBytesASecond = rate;
+    link.answerTime = answerTime;
+    link.answerSpread = answerSpread;
+    link.connectionBytesASecond = 8e7;
+
+    link.run(60);
+
+    KnownBug.breaks(() -> assertThat(link.logsBehind()).isLessThan(1));
+  }
+
+  /** So it did in these. */
+  @ParameterizedTest
+  @CsvSource({"0.004, 0.8", "0.004, 1.1", "1.1, 1.1"})
+  void lighterLogsFallBehindIfEveryRequestTakesHalfAnEpoch(double before, double after) {
+    var link = link(1, 750_000, before);
+    link.run(10);
+
+    link.answerTime = after;
+    link.run(40);
+
+    KnownBug.breaks(() -> assertThat(link.logsBehind()).isLessThan(2 * EPOCH));
+  }
+
   @Test
   void commitsThatWaitBehindAnotherSlowWriteAreNotLate() {
     var link = link(1, 750_000, 1.1);
