@@ -38,4 +38,4 @@ The link can be timed with no new message, as the time by which the last step's 
 | Two, for local queues too | 11.1 s | 18.2 s |
 | Four, for local queues too | 8.9 s | 41.4 s |
 
-The last passed the case in 24 to 26 s, three times, but queues more than `DistantChainTest` allows. The second is kept as [a patch](../paths/time-the-link-by-the-last-step.patch), since the case has not been run with it on cores that were free.
+The last passed the case in 24 to 26 s, three times, but queues more than `DistantChainTest` allows. The second is kept as [a patch](../paths/time-the-link-by-the-last-step.patch). With it the case took 25, 32 and 35 s, in three runs that shared three cores. That came too late for a tester, and it queues more.
