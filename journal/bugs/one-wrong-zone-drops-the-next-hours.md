@@ -9,3 +9,4 @@
 - **Cost.** One reading of the clock for each read, and three comparisons for each record. Not measured. A live input that is sent a record from the future to flush its windows now needs `allowFutureTimes()`.
 - **What remains.** If the input has not been seen live and the wrong record commits before a sound one comes, the windows that it closed are published before the stop. A wrong time that is already past when it is first read can't be told from a gap.
 - **Why that is not mended.** Take an input of old records and then one that is nine hours ahead, with nothing after it. If it is a test or a simulation that flushes its windows so, as programs for 0.7.0 may, the windows must be published. If the zone is wrong, they must not be. The two inputs have the same bytes and the same timing, so any rule either stops every such healthy pipeline or lets the wrong one publish. Holding the watermark until another record comes would leave the first kind unpublished for ever.
+  A tester, a model, checked this. It agreed that no fix keeps such programs working, and noted that stopping at every leap would mend the bug at that price. We chose to keep them working, so the bug stays open.
