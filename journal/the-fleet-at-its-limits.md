@@ -55,3 +55,7 @@ All 31M lines of all 4,000 pipelines were right, and the last two captures of 11
 - **`status` waited for a silent node once for each pipeline.** [That is mended](bugs/status-waits-for-each-pipeline-of-a-silent-node.md), but not run again at this size.
 - **Sweeps don't give way to a server that is slow and fails nothing.** Each lists every server, and so short a retention has 4,000 pipelines sweep every 210 s. On one machine, sweeps were 23 of about 60 calls that waited for the slow server. One sweep at a time on each node would still send it nearly as many. They should wait while the controller finds the store ailing, and then not all start at once. That is not built.
 - **One output stopped, and asked.** Two completions of uploads timed out, and MinIO then had neither the uploads nor their files. A leader can't tell that from a reader that took them. We did as `status` said, and the output was right.
+
+## An independent push
+
+**The question.** With 400 pipelines on 60 machines, what breaks first when faults overlap and the load passes what the fleet can take, and does it lose data, answer wrongly or hang? One machine can't hold that many nodes at load.
