@@ -39,12 +39,8 @@ public final class UpstreamCode {
     }
   }
 
-  public boolean isAsBefore(String operator) {
-    return changes != null && changes.keepsAllBeforeItOrItsHeir(operator);
-  }
-
-  /** Whether that is so in every epoch of the chain, which then crosses no upgrade. */
+  /** Whether all before it is the same in every epoch of the chain, which then crosses no upgrade. */
   public boolean isAlwaysAsBefore(String operator) {
-    return hasOneVersion && isAsBefore(operator);
+    return hasOneVersion && changes != null && changes.keepsAllBeforeItOrItsHeir(operator);
   }
 }

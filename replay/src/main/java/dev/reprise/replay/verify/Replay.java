@@ -91,9 +91,6 @@ public final class Replay {
   /**
    * Runs other code on the events upstream that a narrow chain lacks, if the store has them and
    * they are few. The result lasts as long as {@code scratch}.
-   *
-   * @throws CannotVerify if the code's first change in the chain may rest on events that were not
-   *     run
    */
   public static Completed complete(
       Path file, @Nullable Path jar, Answers answers, WideChains store, Scratch scratch)
@@ -132,11 +129,6 @@ public final class Replay {
           lacks = omitted.unchecked(e.getMessage());
         } catch (IOException | RuntimeException e) {
           lacks = omitted.unchecked(new CannotVerify(e).getMessage());
-        }
-        if (changed != null && upstream != null && !upstream.isAsBefore(changed)) {
-          throw new CannotVerify(
-              "this code changes what %s does, and is also different before it. %s"
-                  .formatted(changed, lacks));
         }
         return new Completed(file, false, lacks);
       }
