@@ -2,9 +2,9 @@ package dev.reprise.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.fixtures.KnownBug;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Pipeline;
+import dev.reprise.fixtures.KnownBug;
 import dev.reprise.incident.fetch.SeededChains;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Selection;

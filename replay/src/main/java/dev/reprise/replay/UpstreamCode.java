@@ -39,7 +39,9 @@ public final class UpstreamCode {
     }
   }
 
-  /** Whether all before it is the same in every epoch of the chain, which then crosses no upgrade. */
+  /**
+   * Whether all before it is the same in every epoch of the chain, which then crosses no upgrade.
+   */
   public boolean isAlwaysAsBefore(String operator) {
     return hasOneVersion && changes != null && changes.keepsAllBeforeItOrItsHeir(operator);
   }
