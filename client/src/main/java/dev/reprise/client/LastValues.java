@@ -162,7 +162,7 @@ public final class LastValues {
       writer = new PartWriter(store, repair.pipeline(), epoch, port.target(), number);
       trial = OutgoingValues.trial(port);
       String stored = surveyed.limitsOf(port.target());
-      limits = stored == null ? null : new LimitCheck(port, stored);
+      limits = stored == null ? null : OutgoingValues.limitCheck(port, stored);
     }
 
     void add(String id, Message message) throws IOException {

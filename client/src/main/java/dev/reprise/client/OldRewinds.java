@@ -1,7 +1,7 @@
 package dev.reprise.client;
 
 import dev.reprise.api.connect.Sink;
-import dev.reprise.connect.rewind.OldRewind;
+import dev.reprise.connect.sink.OldRewind;
 import dev.reprise.protocol.Reply;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Gate;

@@ -1,5 +1,6 @@
 package dev.reprise.formats;
 
+import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.BufferView;
@@ -177,5 +178,10 @@ public final class OutgoingValues {
       }
     }
     return headers;
+  }
+
+  /** Checks a port's lines, as they would be published, against its sink's stored limits. */
+  public static LimitCheck limitCheck(Plan.Port port, String stored) {
+    return new LimitCheck(port.target(), port.rows(), unregistered(port.encoding()), stored);
   }
 }

@@ -1,6 +1,6 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.connect.send.SetAsideRecords;
+import dev.reprise.connect.sink.SetAsideRecords;
 import dev.reprise.protocol.Context;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;

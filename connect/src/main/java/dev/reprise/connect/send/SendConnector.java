@@ -12,6 +12,8 @@ import java.util.function.Supplier;
  * @param code defines the pipeline anew. It is called only when there are records to send
  */
 public record SendConnector(Supplier<Dataflow> code, SentCounts sent) implements Connector {
+  public static final String REFUSED_TO = "refused-to";
+
   private static final String SCHEME = "send";
 
   /** For a sink that is only checked, and is given no record. */

@@ -25,7 +25,6 @@ record SendOptions(
     Duration pause,
     @Nullable String refusedTo,
     Map<String, String> forClient) {
-  static final String REFUSED_TO = "refused-to";
 
   static SendOptions of(Address address) {
     Map<String, String> rest = new LinkedHashMap<>(address.options());
@@ -39,7 +38,7 @@ record SendOptions(
         Durations.parse(Objects.requireNonNullElse(timeout, "10s")),
         Integer.parseInt(Objects.requireNonNullElse(retries, "3")),
         Durations.parse(Objects.requireNonNullElse(pause, "200ms")),
-        take(rest, REFUSED_TO, "(/|file:|s3://).+", "an absolute path or s3://BUCKET/PREFIX"),
+        take(rest, SendConnector.REFUSED_TO, "(/|file:|s3://).+", "an absolute path or s3://BUCKET/PREFIX"),
         rest);
   }
 

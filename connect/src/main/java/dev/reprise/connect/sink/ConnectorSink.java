@@ -15,7 +15,6 @@ import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.TableRow;
 import dev.reprise.connect.OutputUrl;
-import dev.reprise.connect.rewind.OldRewind;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.formats.table.StagedRows;

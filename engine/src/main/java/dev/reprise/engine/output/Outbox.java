@@ -1,5 +1,6 @@
 package dev.reprise.engine.output;
 
+import dev.reprise.formats.OutgoingValues;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
@@ -244,7 +245,7 @@ public final class Outbox {
     for (int route = 0; route < routes.size(); route++) {
       Plan.Port port = ports.get(routes.get(route).port());
       String stored = port.sink() ? plan.limitsOf(port.target()) : null;
-      limits[route] = stored == null ? null : new LimitCheck(port, stored);
+      limits[route] = stored == null ? null : OutgoingValues.limitCheck(port, stored);
     }
   }
 

@@ -15,7 +15,6 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Rule;
-import dev.reprise.formats.OutgoingValues;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.OutputRows;
@@ -64,11 +63,6 @@ public final class LimitCheck {
 
   private final MessageLines.Reader line = new MessageLines.Reader();
   private final ByteReader in = new ByteReader();
-
-  /** {@code stored} came from {@link #toStore}. */
-  public LimitCheck(Plan.Port port, String stored) {
-    this(port.target(), port.rows(), OutgoingValues.unregistered(port.encoding()), stored);
-  }
 
   /**
    * {@code stored} came from {@link #toStore}. {@code finisher} turns staged messages into

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.clients.admin.AlterConfigOp.OpType.SET;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.connect.rewind.OldRewind;
+import dev.reprise.connect.sink.OldRewind;
 import dev.reprise.faults.rig.Cli;
 import dev.reprise.fixtures.KnownBug;
 import dev.reprise.fixtures.PostgresServer;

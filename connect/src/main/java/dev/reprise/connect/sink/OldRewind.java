@@ -1,10 +1,8 @@
-package dev.reprise.connect.rewind;
+package dev.reprise.connect.sink;
 
 import dev.reprise.api.connect.BatchSink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
-import dev.reprise.connect.sink.Destination;
-import dev.reprise.connect.sink.LoadedSink;
 import dev.reprise.store.Location;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
