@@ -7,7 +7,7 @@ The tester also moved a folder to another disk while its log had a backlog. Once
 
 **Cause.** A file can't be opened while a log that has gone keeps its name, and only files that were opened were owed. The task remembered one inode, and its next attempt knew nothing. A moved log counted as gone, so its copy was judged only after the backlog.
 
-**Fix.** `WaitingLogs` notes such a file with its length and its end, in the ledger and in the notes between commits. It is owed under the partition that it would have as a rotated log. So if it is rotated, it is read at once, and if it is deleted or cut, the input stops until `lost=` names it.
+**Fix.** `NextLogs` notes such a file with its length and its end, in the ledger and in the notes between commits. It is owed under the partition that it would have as a rotated log. So if it is rotated, it is read at once, and if it is deleted or cut, the input stops until `lost=` names it.
 A log no longer counts as gone if the file under its name has all of its bytes.
 
 **What was not tried.** The log that has gone could have a partition of its own, so that the next is read at once and need not stop anything. That changes the order of lines, and how archives are found after a restart.

@@ -14,7 +14,7 @@
 
 Those were still held together, in maps and lists. A model found that by reading.
 
-**Fix.** `SharedRows` keeps them in two arrays, and `SpellingRounds` orders as many rows at a time as fit in an eighth of the heap. It takes them in the order of reading, and not by hashes, so the rounds are as before and leaders with other heaps agree.
+**Fix.** `SpeltRows` keeps them in two arrays, and `SpellingRounds` orders as many rows at a time as fit in an eighth of the heap. It takes them in the order of reading, and not by hashes, so the rounds are as before and leaders with other heaps agree.
 
 **Test.** `SpellingRoundsTest.aMillionLinesAreOrderedInASmallHeap`, which runs out of its 80 MB if all rows are taken at once.
 

@@ -60,9 +60,9 @@ public final class EpochOrder {
     if (!positions.haveSeveralWriters()) {
       return parts;
     }
-    SharedRows spelt =
+    SpeltRows spelt =
         table == null || rows == null || rows.key().isEmpty()
-            ? SharedRows.NONE
+            ? SpeltRows.NONE
             : SpeltKeys.in(positions, store, table, new StagedRows(rows));
     var order = new EpochOrder(parts, positions);
     boolean contested = order.moveWinners(spelt);
@@ -71,7 +71,7 @@ public final class EpochOrder {
   }
 
   /** Returns whether any key with one spelling had several writers. */
-  private boolean moveWinners(SharedRows spelt) throws IOException {
+  private boolean moveWinners(SpeltRows spelt) throws IOException {
     KeyContest contest =
         KeyContest.among(taker ->
             positions.forEach((writer, _, it) -> {
@@ -90,7 +90,7 @@ public final class EpochOrder {
   }
 
   /** Returns whether any row with several spellings had several writers. */
-  private boolean moveSpellings(SharedRows spelt) throws IOException {
+  private boolean moveSpellings(SpeltRows spelt) throws IOException {
     SpellingRounds.Lines lines =
         taker ->
             positions.forEach((writer, part, it) -> {

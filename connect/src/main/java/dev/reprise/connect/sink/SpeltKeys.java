@@ -58,10 +58,10 @@ final class SpeltKeys {
     this.staged = staged;
   }
 
-  static SharedRows in(StagedPositions epoch, Store store, Sink table, StagedRows staged)
+  static SpeltRows in(StagedPositions epoch, Store store, Sink table, StagedRows staged)
       throws IOException {
     if (table.storedKeys(staged.schema(), List.of()) == null) {
-      return SharedRows.NONE;
+      return SpeltRows.NONE;
     }
     long[] entries = {0};
     epoch.forEach((_, _, _) -> entries[0]++);
@@ -135,7 +135,7 @@ final class SpeltKeys {
     questionBytes = 0;
   }
 
-  static SharedRows sharingARow(Names names, long ranges) throws IOException {
+  static SpeltRows sharingARow(Names names, long ranges) throws IOException {
     LongStream.Builder keys = LongStream.builder();
     IntStream.Builder numbers = IntStream.builder();
     int count = 0;
@@ -165,6 +165,6 @@ final class SpeltKeys {
       }
       count += shared.length;
     }
-    return new SharedRows(keys.build().toArray(), numbers.build().toArray(), count);
+    return new SpeltRows(keys.build().toArray(), numbers.build().toArray(), count);
   }
 }

@@ -67,7 +67,7 @@ final class FolderWatch {
   private final RecentlyDeleted deleted;
   private final OpenLogs held;
   private final RotatedLogs rotated;
-  private final WaitingLogs waiting;
+  private final NextLogs waiting;
   private final @Nullable LogArchives archives;
   private final @Nullable RenamedBatches renamedBatches;
   private final boolean keepsAccounts;
@@ -164,7 +164,7 @@ final class FolderWatch {
     boolean areLogs = arrivals.areLogs() && Gate.DECLARED_FEEDS.isOpenAt(means.level());
     this.held = new OpenLogs(source);
     this.rotated = new RotatedLogs(source, means, deleted, held, areLogs, gone::add);
-    this.waiting = new WaitingLogs(source, means, rotated);
+    this.waiting = new NextLogs(source, means, rotated);
     boolean hasArchives =
         !source.remote
             && (keepsAccounts ? answers.feed() != Feed.BATCHES : areLogs && isOnlyAppendedTo());

@@ -24,7 +24,7 @@ class SpeltKeysTest {
     Map<Long, Long> shared = new HashMap<>(rows);
     shared.values().removeIf(row -> Collections.frequency(rows.values(), row) == 1);
 
-    SharedRows found = SpeltKeys.sharingARow(taker -> rows.forEach(taker::take), ranges);
+    SpeltRows found = SpeltKeys.sharingARow(taker -> rows.forEach(taker::take), ranges);
     var byNumber =
         rows.keySet().stream()
             .filter(key -> found.rowOf(key) >= 0)

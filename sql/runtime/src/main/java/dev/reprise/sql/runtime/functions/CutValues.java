@@ -1,6 +1,5 @@
 package dev.reprise.sql.runtime.functions;
 
-import dev.reprise.sql.runtime.values.NestedValues;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +23,9 @@ public final class CutValues {
     return text;
   }
 
-  /** LAG's default in its column's type. {@code restored} is that, cast back to its own. */
-  public static <T> @Nullable T ofLag(
-      @Nullable T cut, @Nullable Object restored, @Nullable Object given) {
-    if (!NestedValues.equal(restored, given)) {
+  /** LAG's default in its column's type. It is {@code whole} if a cast back gives it again. */
+  public static <T> @Nullable T ofLag(@Nullable T cut, boolean whole) {
+    if (!whole) {
       throw stop("LAG's default would be cut to its column's type", "cast the column");
     }
     return cut;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * read. Their bytes have been seen, so they are owed, under the partitions that they would have if
  * they were rotated. The ledger has them as of a commit, and {@link SeenFiles} since then.
  */
-final class WaitingLogs {
+final class NextLogs {
   private final FolderSource source;
   private final Ledger ledger;
   private final SeenFiles seen;
@@ -27,7 +27,7 @@ final class WaitingLogs {
   private final boolean inLedger;
   private final Map<String, ReadSoFar> waiting = new HashMap<>();
 
-  WaitingLogs(FolderSource source, FolderSource.Following means, RotatedLogs rotated) {
+  NextLogs(FolderSource source, FolderSource.Following means, RotatedLogs rotated) {
     this.source = source;
     this.ledger = means.ledger();
     this.seen = means.seen();

@@ -3,8 +3,8 @@ package dev.reprise.connect.sink;
 import java.util.Arrays;
 
 /** The keys of an epoch that are spellings of one row, in 12 bytes for each. */
-final class SharedRows {
-  static final SharedRows NONE = new SharedRows(new long[0], new int[0], 0);
+final class SpeltRows {
+  static final SpeltRows NONE = new SpeltRows(new long[0], new int[0], 0);
 
   /** The rows are numbered from 0, in no fixed order. */
   final int count;
@@ -13,7 +13,7 @@ final class SharedRows {
   private final int[] rows;
 
   /** Takes the hash of each key, and in the same order the number of its row. */
-  SharedRows(long[] unsorted, int[] theirRows, int count) {
+  SpeltRows(long[] unsorted, int[] theirRows, int count) {
     this.count = count;
     keys = unsorted.clone();
     Arrays.sort(keys);
