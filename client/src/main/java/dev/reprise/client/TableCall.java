@@ -2,8 +2,8 @@ package dev.reprise.client;
 
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.connect.rewind.KeyValue;
-import dev.reprise.connect.sink.OldRewind;
 import dev.reprise.connect.rewind.RewindTerms;
+import dev.reprise.connect.sink.OldRewind;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.access.Need;
 import dev.reprise.protocol.access.Right;

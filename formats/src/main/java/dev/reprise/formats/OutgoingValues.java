@@ -1,6 +1,5 @@
 package dev.reprise.formats;
 
-import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.BufferView;
@@ -15,6 +14,7 @@ import dev.reprise.data.json.AsText;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.formats.decoding.SchemaId;
 import dev.reprise.formats.protobuf.WholeMessages;
+import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.formats.table.StagedRows;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Plan;

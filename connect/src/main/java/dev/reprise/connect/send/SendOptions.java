@@ -38,7 +38,11 @@ record SendOptions(
         Durations.parse(Objects.requireNonNullElse(timeout, "10s")),
         Integer.parseInt(Objects.requireNonNullElse(retries, "3")),
         Durations.parse(Objects.requireNonNullElse(pause, "200ms")),
-        take(rest, SendConnector.REFUSED_TO, "(/|file:|s3://).+", "an absolute path or s3://BUCKET/PREFIX"),
+        take(
+            rest,
+            SendConnector.REFUSED_TO,
+            "(/|file:|s3://).+",
+            "an absolute path or s3://BUCKET/PREFIX"),
         rest);
   }
 

@@ -1,7 +1,7 @@
 package dev.reprise.connect.sink;
 
-import dev.reprise.connect.send.SendConnector;
 import dev.reprise.connect.Connectors;
+import dev.reprise.connect.send.SendConnector;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
@@ -20,7 +20,9 @@ public final class SetAsideRecords {
     Set<String> folders = new TreeSet<>();
     for (String url : submission.outputs().values()) {
       String folder =
-          SendConnector.handles(url) ? Connectors.optionsOf(url).get(SendConnector.REFUSED_TO) : null;
+          SendConnector.handles(url)
+              ? Connectors.optionsOf(url).get(SendConnector.REFUSED_TO)
+              : null;
       if (folder != null) {
         folders.add(folder);
       }

@@ -1,6 +1,5 @@
 package dev.reprise.engine.output;
 
-import dev.reprise.formats.OutgoingValues;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
@@ -9,6 +8,7 @@ import dev.reprise.data.batch.RowPacker;
 import dev.reprise.data.batch.RowWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.OutgoingValues;
 import dev.reprise.formats.table.LimitCheck;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;

@@ -18,7 +18,6 @@ import dev.reprise.data.record.Rule;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Gate;
 import dev.reprise.store.manifest.OutputRows;
-import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;

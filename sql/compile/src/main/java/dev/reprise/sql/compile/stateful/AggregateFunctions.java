@@ -251,7 +251,9 @@ record AggregateFunctions(
     }
     JavaValue restored = t.source().boxed(t.casts().cast(cut, given.type()));
     return JavaValue.nullable(
-        "CutValues.ofLag(%s, NestedValues.equal(%s, %s))".formatted(cut, restored, t.source().boxed(given)), type());
+        "CutValues.ofLag(%s, NestedValues.equal(%s, %s))"
+            .formatted(cut, restored, t.source().boxed(given)),
+        type());
   }
 
   private <T> T constant(int index, Class<T> type) {
