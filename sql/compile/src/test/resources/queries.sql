@@ -368,6 +368,14 @@ SELECT s FROM t WHERE s > n
 --> fails: text would lose its fraction as it is compared with a number; move the script to the newest plan version, or cast the text
 
 -- plan version 1
+-- in: {"n":5,"s":"5.5"}
+-- in: {"n":6,"s":"6.0"}
+CREATE TABLE t (n INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
+SELECT s >= n, s < n, n <= s, n > s FROM t
+--> [true, false, true, false]
+--> [true, false, true, false]
+
+-- plan version 1
 -- in: {"n":5}
 CREATE TABLE t (n INT, pt AS PROCTIME()) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
 SELECT LAG(n, 1, 0.5) OVER (ORDER BY pt) FROM t

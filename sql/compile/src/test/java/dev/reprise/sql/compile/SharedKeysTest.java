@@ -40,6 +40,7 @@ class SharedKeysTest {
           4 | true  | INSERT INTO events SELECT name, v FROM t
           4 | true  | INSERT INTO ids SELECT id, SUM(v) FROM t WHERE v = 1 GROUP BY id; INSERT INTO ids SELECT id, MAX(v) FROM t WHERE v = 2 GROUP BY id
           4 | false | INSERT INTO ids SELECT id, SUM(v) FROM t GROUP BY id HAVING SUM(v) > 9; INSERT INTO ids SELECT id, 0 FROM t GROUP BY id HAVING SUM(v) <= 9
+          4 | false | CREATE TABLE c (id INT, v BIGINT) WITH ('connector' = 'filesystem', 'path' = 'c', 'format' = 'debezium-json'); CREATE TABLE d LIKE c; INSERT INTO ids SELECT id, v FROM c WHERE v = 1; INSERT INTO ids SELECT id, v FROM d WHERE v = 2
           1 | true  | EXECUTE STATEMENT SET BEGIN INSERT INTO ids SELECT id, SUM(v) FROM t GROUP BY id; INSERT INTO ids SELECT id, v FROM t; END
           """)
   void aScriptPaysOnlyWhereItsPlanProvesNothing(int tasks, boolean shared, String insert) {
