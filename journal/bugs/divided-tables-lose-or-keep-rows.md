@@ -35,3 +35,5 @@ The model then found three faults in the fix. Two came from a union whose branch
 If one can lose rows, and two give a key at once, [the older row can still win](../../faults/known/sql/merged-inserts-let-an-older-row-win.sh). No operator sees a reading position, since no log has one. Without the merge such a script loses rows, which is worse. Writing each row both directly and through the merge would restore the contest, but double the output.
 
 The same tester asked that a finished pipeline not bar the next. It must: the first case of this bug has two bounded scripts that read the same files one after the other.
+
+**A fault of that mend.** The next tester found that it no longer merged `INSERT`s that filter two declarations of one stream, so half of 400 rows were lost. Any filtered stream counts again. The last such row of `SharedKeysTest` failed without that.

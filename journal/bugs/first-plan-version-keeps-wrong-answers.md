@@ -19,3 +19,5 @@
 We also stopped version 1 at a time with too many digits in a key, and took that out again. It halts a script whose times never collide, and a column of event time can't be declared with more digits, so such a script had no way on.
 
 **Left.** A `BIGINT` sum that has wrapped already looks like any other. A CSV header, such a time, a deletion in a temporal join, an empty aggregate of the user's own, and Parquet's text as bytes still need version 2, and don't stop. We did not try the last three.
+
+A tester found that the stop for text also came at `'100.50' >= 100`, whose answer the cut leaves right. It now goes by the operator, and `queries.sql` has the case.

@@ -372,8 +372,8 @@ SELECT s FROM t WHERE s > n
 -- in: {"n":6,"s":"6.0"}
 CREATE TABLE t (n INT, s STRING) WITH ('connector' = 'filesystem', 'path' = 't', 'format' = 'json');
 SELECT s >= n, s < n, n <= s, n > s FROM t
---> [true, false, true, false]
---> [true, false, true, false]
+--> [TRUE, FALSE, TRUE, FALSE]
+--> [TRUE, FALSE, TRUE, FALSE]
 
 -- plan version 1
 -- in: {"n":5}

@@ -54,7 +54,8 @@ record Rivals(List<InsertPlan> inserts) {
         inserts.stream().filter(it -> it.target().equals(insert.target())).toList();
     List<Table> read = all.stream().flatMap(it -> tablesOf(it.query()).distinct()).toList();
     return insert.settings().follows(PlanRule.ROWS_MOVE_BETWEEN_INSERTS)
-            && Set.copyOf(read).size() < read.size()
+            && (Set.copyOf(read).size() < read.size()
+                || all.stream().anyMatch(it -> !filtered(it.query()).isEmpty()))
             && all.stream().anyMatch(LeavingRows::mayLeave)
         ? all
         : List.of(insert);

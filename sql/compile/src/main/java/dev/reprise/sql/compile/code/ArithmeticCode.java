@@ -164,6 +164,12 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
         || !SqlTypeUtil.isExactNumeric(number)) {
       return compareCast(sign, operands);
     }
+    int harmless =
+        switch (sign) {
+          case ">=", "<" -> 1;
+          case "<=", ">" -> -1;
+          default -> 0;
+        };
     return source.strict(
         operands,
         given -> {
@@ -171,12 +177,13 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
           checked.set(
               text,
               JavaValue.notNull(
-                  "CutValues.comparedWith(%s, %s, %d, %s)"
+                  "CutValues.comparedWith(%s, %s, %d, %s, %d)"
                       .formatted(
                           given.get(text),
                           decimal(given.get(1 - text)),
                           number.getScale(),
-                          SqlTypeUtil.isDecimal(number)),
+                          SqlTypeUtil.isDecimal(number),
+ text == 0 ? harmless : -harmless),
                   given.get(text).type()));
           return compareCast(sign, checked);
         });

@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 public final class CutValues {
   private CutValues() {}
 
-  /** Text that is about to take a number's type, and must not become equal to it by that. */
-  public static String comparedWith(String text, BigDecimal number, int scale, boolean rounds) {
+  /** Text that is about to take a number's type, and must not become equal to it by that.
+   *
+   * @param harmless the sign of the text less the number, if it compares as an equal does, or 0
+   */
+  public static String comparedWith(
+      String text, BigDecimal number, int scale, boolean rounds, int harmless) {
     if (text.indexOf('.') >= 0 && text.strip().matches("[-+]?[0-9]*\\.[0-9]+")) {
       var exact = new BigDecimal(text.strip());
       BigDecimal cut = exact.setScale(scale, rounds ? RoundingMode.HALF_UP : RoundingMode.DOWN);
-      if (cut.compareTo(number) == 0 && exact.compareTo(number) != 0) {
+      int side = exact.compareTo(number);
+      if (cut.compareTo(number) == 0 && side != 0 && side != harmless) {
         throw stop("text would lose its fraction as it is compared with a number", "cast the text");
       }
     }
