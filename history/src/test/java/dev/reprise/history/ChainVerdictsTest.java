@@ -57,10 +57,7 @@ class ChainVerdictsTest {
 
     @Override
     public void define(Pipeline pipeline) {
-      String given = pipeline.parameter("fix", "");
-      // A function that holds a changed parameter counts as changed, so only the last holds these.
-      String last = given.matches("shown|stored") ? given : "";
-      String fix = last.isEmpty() ? given : "";
+      String fix = pipeline.parameter("fix", "");
       Flow<Payment> all =
           pipeline
               .read("in", Payment.class)
@@ -97,9 +94,9 @@ class ChainVerdictsTest {
             .aggregate(
                 "last",
                 Running.class,
-                Aggregate.sum((Payment it) -> it.amount() + (last.equals("stored") ? 1 : 0)),
+                Aggregate.sum((Payment it) -> it.amount() + (fix.equals("stored") ? 1 : 0)),
                 (shop, window, sum) ->
-                    new Running(window.end(), shop, last.equals("shown") ? -sum : sum))
+                    new Running(window.end(), shop, fix.equals("shown") ? -sum : sum))
             .writeTo("running");
         return;
       }
@@ -110,9 +107,9 @@ class ChainVerdictsTest {
               Running.class,
               (it, state, out) -> {
                 Till was = state.orElse(new Till(it.amount(), 0));
-                long tier = last.equals("stored") ? was.tier + 1 : was.tier;
+                long tier = fix.equals("stored") ? was.tier + 1 : was.tier;
                 Till is = state.set(new Till(tier, was.spent + it.amount()));
-                out.emit(new Running(it.id(), it.branch(), last.equals("shown") ? is.spent : tier));
+                out.emit(new Running(it.id(), it.branch(), fix.equals("shown") ? is.spent : tier));
               })
           .writeTo("running");
     }
