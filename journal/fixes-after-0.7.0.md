@@ -180,3 +180,66 @@ These came after the landing's last commit, 62d17bc3f:
 - Two tests of the simulation hold only for some seeds, so a change that shifts its draws can fail them. `PlacementTest.aPipelineWhoseLoadSwingsDoesNotKeepMoving` fails for 1 seed in 24. `AdaptingTest.keyedTasksStayOnASlowNodeIfTheirHeirsHaveNoRoom` failed for 16 in 20, before the policy of moves was changed. Each is deterministic at its own seed.
 - Tests that were never seen to fail: those of the gate and the upload queue, `FirstBacklogTest`, `MendedFileTest`, and those that their bugs' files name. The new cases of `KeptLinesIT` and `ForeignTablesIT` did not run ten times.
 - Notes that one lane left for another went unread, since no brief had named the place.
+
+## The third landing
+
+It has the bugs at the system's limits, the fleet on separate machines, and then the rest, worst first. All who fixed and tested were models. **No fix's cost was timed.**
+
+### What is open
+
+COUNTS
+
+**These came from this round's fixes,** and should go first:
+
+| Class | Bug | Why the fix stayed |
+|---|---|---|
+| A | At plan version 3, two `INSERT`s that give one key at once can leave the older row. | Without their one operator, a row that moves between filters is lost. It was found late, and mended only where no update can take a row out. |
+| D | An idle pipeline with short epochs starves its neighbours' logs, and slow reads starve heavy logs. | The same window keeps the brief's fourth promise, and gaps are allowed where delays are not. |
+| D | `upgrade` asks after some added fields and constants, and after any fix before a key that comes from state. | It used to accept changed keys. |
+| D | A finished pipeline bars a new one that filters into its table. | Letting it through would bring back the lost row. It has no row or case. |
+
+Two fixes were undone: failing an event that changes an object after putting it in state, and refusing a fix on a chain with no store where code seems to differ upstream. Each refused ordinary programs.
+
+These are mended only by a refusal or a stop: two pipelines that divide a keyed table, `USING` over text and a number, the first edit of a script of 0.7.0, three more wrong answers of old plan versions, and a log that goes behind one that is still being read.
+
+### The limits
+
+| What | Result |
+|---|---|
+| [100 pipelines on 12 nodes](a-crowd-with-one-bad-server.md), with one bad server | Every gate is met for an ordinary server. For the one that holds the cluster's secret and address, **`status` lists nothing and seven pipelines restarted.** |
+| [400 pipelines on 60 machines](the-fleet-at-its-limits.md) | All output was right, and the widest kept up. **One and then two restarts had no fault,** where the gate is none. |
+| 4,000 pipelines on 240 nodes, with a slow server | Nothing restarted, and `status` took 4 to 7 s. The machines had twice the cores of 0.7.0's run. |
+| The fourth promise (K18 and K19) | Both cases are right. Output pauses for about 1 s when the link narrows, where it paused for 3.3 s. It still assumes a least rate of the link, and a tester found that argument sound. |
+| `faults/run pressure`, without the crowd | **It passed whole twice, and not three times,** on the first two commits of that work. Before those, a start missed `throttled` and `no_room` while a build shared its cores, and was begun again. That cause is likely, and not shown. |
+
+The live run on 64 machines that waited 117 s was not repeated. Twelve of its handovers came from each leader looking slow because it led, which is mended. K13 and K14 are open.
+
+### Testers
+
+| Part or batch | Finds | Of class A | From this round's fixes | Mended |
+|---|---|---|---|---|
+| The core, and the check of promises | 1 | 0 | 1 | 1 |
+| SQL and connectors | 7 | 4 | 3 | 7 |
+| The operator's tools and replay | 11 | 8 | 6 | 11 |
+| Keys, divided tables, clocks, roles and going back | 6 | 2 | 6 | 3, and 1 in part |
+| Followed files, uploads and exits | 3 | 1 | 3 | 2 |
+LATE
+
+They read the changed tests too. `UploadScheduleTest` was eased: six of its rows are back as expected failures, and two tests keep quicker reads. `RotatedLogTest` now runs without descriptors. In `faults/promises`, the last record leaps by nine minutes and not an hour, and the market allows future times.
+
+They found these arguments sound: lines that are deleted while no task holds their log, a batch that overwrites a file, the clocks between partitions, and the least rate. The order of timers' rows among tasks, and the logs of a killed node, can be mended and are not.
+
+### Checks
+
+- The check of promises ran with seed 77031 at 62d17bc3f, on saturated cores. **Only 36 of 45 scenarios finished,** and 32 held. `endings` showed a regression that is mended, and `large-state` a race in the harness. `handovers` had a restart after a new node fell silent, probably for want of cores. `overload` had a restart for slow records 10 s after a move. Neither is explained. Going back, backups, Flink, deploying and most operators' scenarios did not run.
+- Of the 564 earlier scripts, 559 are right at 83f3c4855, four of them once Prometheus was installed. Four fail as they do on 0.7.0. `quiet-epoch-holds-a-closed-window.sh` can't set itself up, since its two files are equal and the input now asks; it is right if they differ.
+- Rounds 1 to 4 of `faults/run` held every promise at a8cdd938b, with 88 faults and 678 moves.
+- `faults/rolling/run` no longer built, since its patch used a frame that the speed work had taken. With another, a tester saw all 15 checks hold at 62d17bc3f.
+
+### What went wrong in the work
+
+- The first whole run of the tests had seven failures, and later commits added one. Each lane had run its own module's tests, and not those of the modules above it.
+- Several lanes ran their new tests ten times only after landing, or fewer times. Tests that were never seen to fail include those of the console in a browser, of `ServerCheck` and of the access log.
+- `WakingBehindAStepTest` saw one late record in about 130 runs with moves, and none in 360 once both readers were on one node. The test's own signal is the likely cause, but it may be a real loss.
+- Nobody checked these changed tests: the simulation's `World`, `Orders` and `FleetScaleTest`, `BehindIT`, `ScriptKeysTest`, `RunningClockTest` and `MovedFilesTest`. Bounds in `AdaptingTest`, `HeirsTest`, `PlacementTest` and `KeepingUpTest` are still looser than in 0.6.0.
+- The manual is still over its 74,000 words.
