@@ -196,7 +196,7 @@ COUNTS
 | A | At plan version 3, two `INSERT`s that give one key at once can leave the older row. | Without their one operator, a row that moves between filters is lost. It was found late, and mended only where no update can take a row out. |
 | D | An idle pipeline with short epochs starves its neighbours' logs, and slow reads starve heavy logs. | The same window keeps the brief's fourth promise, and gaps are allowed where delays are not. |
 | D | `upgrade` asks after some added fields and constants, and after any fix before a key that comes from state. | It used to accept changed keys. |
-| D | A finished pipeline bars a new one that filters into its table. | Letting it through would bring back the lost row. It has no row or case. |
+| D | A finished pipeline bars a new one that filters into its table. | Letting it through would bring back the lost row. It has no case. |
 
 Two fixes were undone: failing an event that changes an object after putting it in state, and refusing a fix on a chain with no store where code seems to differ upstream. Each refused ordinary programs.
 
