@@ -183,7 +183,7 @@ record ArithmeticCode(JavaSource source, CastCode casts) {
                           decimal(given.get(1 - text)),
                           number.getScale(),
                           SqlTypeUtil.isDecimal(number),
- text == 0 ? harmless : -harmless),
+                          text == 0 ? harmless : -harmless),
                   given.get(text).type()));
           return compareCast(sign, checked);
         });

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class CutValues {
   private CutValues() {}
 
-  /** Text that is about to take a number's type, and must not become equal to it by that.
+  /**
+   * Text that is about to take a number's type, and must not become equal to it by that.
    *
    * @param harmless the sign of the text less the number, if it compares as an equal does, or 0
    */
