@@ -22,6 +22,12 @@
       <version>1.1.10.8</version>
     </dependency>
     <dependency>
+      <!-- To measure a message as Kafka's client, which has the same version, compresses it. -->
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.11.2</version>
+    </dependency>
+    <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
       <version>4.1.0</version>

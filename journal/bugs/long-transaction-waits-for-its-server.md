@@ -13,3 +13,5 @@
 **Test.** `ChangeQueueTest.aTransactionThatIsLargerThanTheQueueIsBegunOnlyOnceItIsWhole`. It replaces a case that required the old behaviour. `itIsBegunIfTheDiskHasNoRoom` shows what is left.
 
 **Cost.** Such a transaction is written and read once more, and is no longer handled while it arrives. That was not timed.
+
+**A fault of the fix,** which a tester, a model, found before its release. A spool took no room in the queue, and keeps a buffer as large as its longest line. So a backlog of transactions that each had a small row and then one of 9 MB filled the heap. A spool now takes all the room that its transaction has left, and the next transaction waits for that (`aSpooledTransactionFillsTheQueueUntilItIsTaken`). Less is then read ahead, which was not timed.

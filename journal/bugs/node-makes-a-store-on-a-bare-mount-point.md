@@ -15,3 +15,5 @@
 **A new node,** which has no note, could not tell until 0.8.0. It now makes no store under a mount point that `/etc/fstab` names and that is not mounted (`aNewNodeMakesNoStoreUnderAMountThatItsMachineLacks`). If only a script mounts the store, the machine looks just as it does at a cluster's first start. An option for that start would be a step in every first deployment, and once in a shared unit file it would guard nothing.
 
 **Cost.** One small file on each node.
+
+**A gap in that guard,** which a tester, a model, found before its release. Only the store's path was freed of links, so a mount point that `/etc/fstab` names through one was missed. Both are now resolved (`aMountPointMayBeDeclaredThroughALink`).

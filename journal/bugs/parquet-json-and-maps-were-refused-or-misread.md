@@ -11,3 +11,5 @@
 **Test.** The three of `ForeignTablesIT` whose names begin with `json` and `aKeyThat`. Each failed before.
 
 **Cost.** One check of each key's class, which was not timed.
+
+**A fault of the fix,** which another tester, a model, found. A file does declare the fields of a map's rows, so a misspelt one was again NULL in every row, as in 0.7.0. Beneath a map of rows, a name now counts as a key only if the script reads one of those fields within it (`aFieldThatNoValueOfAMapHasIsRefused`). The source gets names and no types, so it still can't tell beneath a map of maps, or beneath a key.

@@ -14,4 +14,6 @@
 
 **Cost.** The limit is in the plan, so that replays agree, and a raised one needs an `upgrade`. The failure stops every output of its pipeline. A record within 256 bytes of the limit fails though it might fit. A line over a 16th of the limit is encoded twice.
 
-**What no check can do.** The limit can be lowered after the commit, and the output then waits as before. Snappy stands in for LZ4, so with that a record near the limit may be judged either way.
+**What no check can do.** The limit can be lowered after the commit, and the output then waits as before.
+
+**A fault of the fix,** which a tester, a model, found before its release. Snappy stood in for LZ4, and we wrote that only a record near the limit could be misjudged. That was wrong. Snappy's blocks are half as long, so it measured 1,118,440 bytes for a record that LZ4 makes 558 kB, and the pipeline crashed. The check now uses LZ4 itself, from the library that Kafka's client brings (`LimitCheckTest.lz4FindsRepeatsThatAreTooFarApartForSnappy`).

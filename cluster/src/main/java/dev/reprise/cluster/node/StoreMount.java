@@ -43,7 +43,8 @@ record StoreMount(Store store, Path file) {
     }
     List<Path> present = mountPoints(mounted);
     Path place = real(store);
-    for (Path point : mountPoints(declared)) {
+    for (Path named : mountPoints(declared)) {
+      Path point = real(named);
       // A mount on the way down from it has the store, whatever it lacks itself.
       if (point.getParent() != null
           && place.startsWith(point)

@@ -54,6 +54,21 @@ class StoreMountTest {
     StoreMount.refuseIfUnmounted(store, declared, Files.writeString(mounted, root + line));
   }
 
+  @Test
+  void aMountPointMayBeDeclaredThroughALink() throws IOException {
+    Path point = Files.createDirectory(dir.toRealPath().resolve("real"));
+    Path link = Files.createSymbolicLink(dir.resolve("link"), point);
+    Path declared = Files.writeString(dir.resolve("fstab"), "nas:/s " + link + " nfs rw 0 0\n");
+    Path mounted = Files.writeString(dir.resolve("mounts"), "");
+    Path store = link.resolve("store");
+
+    assertThatIOException()
+        .isThrownBy(() -> StoreMount.refuseIfUnmounted(store, declared, mounted))
+        .withMessageContaining("not mounted");
+    Files.writeString(mounted, "nas:/s " + point + " nfs rw 0 0\n");
+    StoreMount.refuseIfUnmounted(store, declared, mounted);
+  }
+
   private void start(Path mount) throws IOException {
     Node.start(Node.Options.local(mount + "/store", dir.resolve("node")).with(TestCluster.PATIENT))
         .close(TestCluster.UNHURRIED);

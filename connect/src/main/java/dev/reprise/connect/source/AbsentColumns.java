@@ -37,7 +37,7 @@ final class AbsentColumns {
       }
       ColumnPaths.visit(columns, (path, _) -> found.add(path));
       absent.removeAll(found);
-      columns.forEach(it -> removeUndeclared(it.name(), it.type(), absent));
+      columns.forEach(it -> removeUndeclared(it.name(), it.type(), source.expected, absent));
     }
     if (!absent.isEmpty() && !found.isEmpty()) {
       throw new IllegalArgumentException(
@@ -46,13 +46,37 @@ final class AbsentColumns {
     }
   }
 
-  /** A file does not declare the fields within JSON or a map, so it may have any. */
-  private static void removeUndeclared(String path, RowSchema.Type type, Set<String> absent) {
+  /** A file does not declare the fields within JSON, or a map's keys, so it may have any. */
+  private static void removeUndeclared(
+      String path, RowSchema.Type type, List<String> expected, Set<String> absent) {
     switch (type.name()) {
-      case JSON, MAP -> absent.removeIf(it -> it.startsWith(path + "."));
-      case LIST -> removeUndeclared(path, type.parts().getLast().type(), absent);
+      case JSON -> absent.removeIf(it -> it.startsWith(path + "."));
+      case MAP -> removeKeys(path, type.parts().getLast().type(), expected, absent);
+      case LIST -> removeUndeclared(path, type.parts().getLast().type(), expected, absent);
       default ->
-          type.parts().forEach(it -> removeUndeclared(path + "." + it.name(), it.type(), absent));
+          type.parts()
+              .forEach(it -> removeUndeclared(path + "." + it.name(), it.type(), expected, absent));
+    }
+  }
+
+  /**
+   * A script that reads a map as a row names its keys. If the values are rows, a name is a key only
+   * where one of their fields follows it, and is otherwise meant for such a field.
+   */
+  private static void removeKeys(
+      String map, RowSchema.Type values, List<String> expected, Set<String> absent) {
+    switch (values.name()) {
+      case LIST -> removeKeys(map, values.parts().getLast().type(), expected, absent);
+      case ROW -> {
+        removeUndeclared(map, values, expected, absent);
+        for (String key : expected) {
+          if (key.startsWith(map + ".")
+              && values.parts().stream().anyMatch(it -> expected.contains(key + "." + it.name()))) {
+            absent.removeIf(it -> it.equals(key) || it.startsWith(key + "."));
+          }
+        }
+      }
+      default -> absent.removeIf(it -> it.startsWith(map + "."));
     }
   }
 }

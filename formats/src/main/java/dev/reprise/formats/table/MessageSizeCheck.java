@@ -14,6 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPOutputStream;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4FrameOutputStream;
+import net.jpountz.xxhash.XXHashFactory;
 import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.SnappyOutputStream;
 
@@ -76,13 +79,13 @@ final class MessageSizeCheck {
     return bytes == null ? new byte[0] : bytes;
   }
 
-  /** Snappy stands in for LZ4, which finds about the same repeats. */
   private long compressedBytes(List<byte[]> parts) throws IOException {
     var compressed = new ByteArrayOutputStream();
     try (OutputStream out =
         switch (compression) {
           case "gzip" -> new GZIPOutputStream(compressed);
           case "zstd" -> new ZstdOutputStreamNoFinalizer(compressed);
+          case "lz4" -> lz4(compressed);
           default -> new SnappyOutputStream(compressed);
         }) {
       for (byte[] part : parts) {
@@ -90,5 +93,16 @@ final class MessageSizeCheck {
       }
     }
     return compressed.size();
+  }
+
+  /** It has Kafka's blocks, and uses no native code. */
+  private static OutputStream lz4(OutputStream out) throws IOException {
+    return new LZ4FrameOutputStream(
+        out,
+        LZ4FrameOutputStream.BLOCKSIZE.SIZE_64KB,
+        -1,
+        LZ4Factory.safeInstance().fastCompressor(),
+        XXHashFactory.safeInstance().hash32(),
+        LZ4FrameOutputStream.FLG.Bits.BLOCK_INDEPENDENCE);
   }
 }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +113,21 @@ class LimitCheckTest {
     new Random(1).nextBytes(value);
     assertThat(catchThrowable(() -> check.check(Message.of(value))))
         .hasMessageContaining("can't hold a message");
+  }
+
+  @Test
+  void lz4FindsRepeatsThatAreTooFarApartForSnappy() {
+    var limit = ColumnLimit.messageBytes(700_000, "lz4", "its topic");
+    var check = new LimitCheck("out", null, it -> it, LimitCheck.toStore(List.of(limit)));
+    var part = new byte[18_000];
+    new Random(1).nextBytes(part);
+    var value = new byte[1_488_000];
+    byte[] text = Base64.getEncoder().encode(part);
+    for (int at = 0; at < value.length; at += text.length) {
+      System.arraycopy(text, 0, value, at, text.length);
+    }
+
+    assertThat(catchThrowable(() -> check.check(Message.of(value)))).isNull();
   }
 
   private static boolean keyFits(Order order) {

@@ -145,6 +145,19 @@ class ForeignTablesIT {
   }
 
   @Test
+  void aFieldThatNoValueOfAMapHasIsRefused() throws Exception {
+    DuckDb.run(
+        "COPY (SELECT MAP {'k': {'price': 5}} m, MAP {'k': '{\"a\":6}'::JSON} j) TO '%s/a.parquet'"
+            .formatted(Files.createDirectory(dir.resolve("t"))));
+
+    assertThatThrownBy(() -> select("m", "m MAP<STRING, ROW<prize INT>>"))
+        .hasMessageContaining("has the column m.prize");
+    assertThat(select("m['k'].price", "m MAP<STRING, ROW<price INT>>")).containsExactly("[5]");
+    assertThat(select("m.k.price", "m ROW<k ROW<price INT>>")).containsExactly("[5]");
+    assertThat(select("j['k'].a", "j MAP<STRING, ROW<a INT>>")).containsExactly("[6]");
+  }
+
+  @Test
   void jsonThatIsNotUtf8IsNoMap() throws Exception {
     var schema = MessageTypeParser.parseMessageType("message m { required binary j (JSON); }");
     Path file = Files.createDirectory(dir.resolve("t")).resolve("part-0");

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -27,11 +26,8 @@ final class ChangeQueue implements Source.Reader {
 
   /** A line, which is empty if only the position has moved, after any that are spooled. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Item(byte[] line, Supplier<ChangePosition> after, @Nullable SpooledLines spooled) {
-    int weight() {
-      return spooled != null ? 0 : Math.min(line.length + ITEM_BYTES, MOST_BYTES);
-    }
-  }
+  private record Item(
+      byte[] line, Supplier<ChangePosition> after, @Nullable SpooledLines spooled, int weight) {}
 
   final boolean ofRows;
   private final Queue<Item> items = new ConcurrentLinkedQueue<>();
@@ -50,6 +46,9 @@ final class ChangeQueue implements Source.Reader {
 
   /** The rest of the transaction that is being added, once that alone has filled the queue. */
   private volatile @Nullable SpooledLines spool;
+
+  /** A spool takes all the room that its transaction has left, so that spools can't pile up. */
+  private int spoolWeight;
 
   Path spoolFolder = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -71,17 +70,23 @@ final class ChangeQueue implements Source.Reader {
 
   /** Returns false if there was no room for a second. */
   boolean offer(byte[] line, Supplier<ChangePosition> after) throws InterruptedException {
-    var item = new Item(line, after, null);
+    var item = new Item(line, after, null, Math.min(line.length + ITEM_BYTES, MOST_BYTES));
     boolean within = isWithinTransaction(after);
     if (!overflows && openBytes + item.weight() > MOST_BYTES) {
-      SpooledLines rest = Objects.requireNonNullElseGet(spool, () -> new SpooledLines(spoolFolder));
-      spool = rest;
-      openBytes = MOST_BYTES;
+      SpooledLines rest = spool;
+      if (rest == null) {
+        spoolWeight = (int) (MOST_BYTES - openBytes);
+        if (!room.tryAcquire(spoolWeight, 1, TimeUnit.SECONDS)) {
+          return false;
+        }
+        spool = rest = new SpooledLines(spoolFolder);
+        openBytes = MOST_BYTES;
+      }
       if (rest.add(line) && within) {
         added = after;
         return true;
       }
-      item = new Item(new byte[0], after, rest);
+      item = new Item(new byte[0], after, rest, spoolWeight);
       overflows = within;
     } else if (!room.tryAcquire(item.weight(), 1, TimeUnit.SECONDS)) {
       return false;

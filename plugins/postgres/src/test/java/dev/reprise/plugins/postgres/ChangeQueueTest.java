@@ -59,6 +59,18 @@ class ChangeQueueTest {
   }
 
   @Test
+  void aSpooledTransactionFillsTheQueueUntilItIsTaken() throws Exception {
+    assertThat(queue.offer(new byte[1], () -> within)).isTrue();
+    assertThat(queue.offer(new byte[9 << 20], () -> within)).isTrue();
+    assertThat(queue.offer(new byte[0], () -> between.at(2))).isTrue();
+    assertThat(queue.offer(new byte[1], () -> within)).isFalse();
+
+    takeAll();
+    assertThat(taken.all.size()).isEqualTo(1 + (9 << 20));
+    assertThat(queue.offer(new byte[9 << 20], () -> between.at(3))).isTrue();
+  }
+
+  @Test
   void itIsBegunIfTheDiskHasNoRoom(@TempDir Path dir) throws Exception {
     queue.spoolFolder = dir.resolve("absent");
     for (int line = 0; line < 120; line++) {
