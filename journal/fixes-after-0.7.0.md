@@ -223,11 +223,15 @@ The live run on 64 machines that waited 117 s was not repeated. Twelve of its ha
 | The operator's tools and replay | 11 | 8 | 6 | 11 |
 | Keys, divided tables, clocks, roles and going back | 6 | 2 | 6 | 3, and 1 in part |
 | Followed files, uploads and exits | 3 | 1 | 3 | 2 |
-LATE
+| Connectors and leaders | 6 | 1 | 6 | MEND2 |
+| SQL's second batch, state and pseudonyms | 2 | 1 | 2 | 2 |
+| [The fleet, pushed further](the-fleet-at-its-limits.md#an-independent-push) | 3 | 0 | Not known | None |
 
-They read the changed tests too. `UploadScheduleTest` was eased: six of its rows are back as expected failures, and two tests keep quicker reads. `RotatedLogTest` now runs without descriptors. In `faults/promises`, the last record leaps by nine minutes and not an hour, and the market allows future times.
+**Nobody has tested the mends of the last four batches,** nor those of the console.
 
-They found these arguments sound: lines that are deleted while no task holds their log, a batch that overwrites a file, the clocks between partitions, and the least rate. The order of timers' rows among tasks, and the logs of a killed node, can be mended and are not.
+They read the changed tests too. `UploadScheduleTest` was eased: six of its rows are back as expected failures, and two tests keep quicker reads. `RotatedLogTest` now runs without descriptors, and `EarlierRowsTest` is partly weaker. In `faults/promises`, the last record leaps by nine minutes and not an hour, and the market allows future times.
+
+They found these arguments sound: lines that are deleted while no task holds their log, a batch that overwrites a file, the clocks between partitions, and the least rate. So are those about a long transaction's epoch, `VACUUM FULL` and quiet partitions. The order of timers' rows among tasks, the logs of a killed node and an expired pipeline's slot can be mended and are not. The arguments about a wrong zone, windows over a followed folder, uncut times and `@JsonFormat` show less than they claim. Nobody checked those about C11, C24 and K82.
 
 ### Checks
 
@@ -242,4 +246,6 @@ They found these arguments sound: lines that are deleted while no task holds the
 - Several lanes ran their new tests ten times only after landing, or fewer times. Tests that were never seen to fail include those of the console in a browser, of `ServerCheck` and of the access log.
 - `WakingBehindAStepTest` saw one late record in about 130 runs with moves, and none in 360 once both readers were on one node. The test's own signal is the likely cause, but it may be a real loss.
 - Nobody checked these changed tests: the simulation's `World`, `Orders` and `FleetScaleTest`, `BehindIT`, `ScriptKeysTest`, `RunningClockTest` and `MovedFilesTest`. Bounds in `AdaptingTest`, `HeirsTest`, `PlacementTest` and `KeepingUpTest` are still looser than in 0.6.0.
+- One option was added, `apply --keep-state`, since `apply` could not answer what `upgrade` asks.
+- Two earlier scripts, `brokers/*-overtakes-waiting-epochs.sh`, need a record that is too large to commit. That now fails before the commit, so they probably can't set themselves up.
 - The manual is still over its 74,000 words.

@@ -59,3 +59,11 @@ All 31M lines of all 4,000 pipelines were right, and the last two captures of 11
 ## An independent push
 
 **The question.** With 400 pipelines on 60 machines, what breaks first when faults overlap and the load passes what the fleet can take, and does it lose data, answer wrongly or hang? One machine can't hold that many nodes at load.
+
+A tester, a model, made one run of ten minutes, with 4 GB of state and up to 24M events a second. Its faults overlapped: power losses, one-way cuts, drains while a server was paused, a split in half, the loss of every worker with only six coming back at first, and the loss of every server.
+
+**All 73.5M lines of the 400 pipelines were right.** Of 60 audits, 58 were identical and two ran out of time. All pipelines ran 41 s after the last fault, with 20 gaps. The store's unsynced writes were not dropped. Three things broke, and none is mended:
+
+- **The controller's node hung for good,** as 54 nodes joined the six. About 176 leaders were loading, and each asked 32 servers on virtual threads of the JDK's own scheduler. Both its carriers were pinned in loading one class, and the lock's next holder had no carrier. That is [an earlier bug's](bugs/node-deadlocks-loading-classes.md) mechanism, whose fix relieves only the tasks' carriers. It did not repeat on four clusters of 14 nodes. Platform threads for those calls, or opening every server's client as a node starts, may mend it.
+- **Fifteen pipelines reported an epoch that their store had not committed,** and advised a restore that would have repeated output. It cleared by itself. A replaced leader that sees its successor's epoch is the likeliest cause, in `CommittedParts.checkOwn`.
+- **`status`** took 45 and 48 s with one server away, gave up after 111 s on the six overloaded nodes, and once listed 399 pipelines with no word. `StatusRound` probably drops a pipeline that has no leader yet.
