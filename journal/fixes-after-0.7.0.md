@@ -187,13 +187,15 @@ It has the bugs at the system's limits, the fleet on separate machines, and then
 
 ### What is open
 
-COUNTS
+The known issues have 21 rows of class A, 3 of B, 17 of C and 31 of D. Fourteen have no case, and two of those are of class A. The worst that needs no fault is the first row below.
 
 **These came from this round's fixes,** and should go first:
 
 | Class | Bug | Why the fix stayed |
 |---|---|---|
 | A | At plan version 3, two `INSERT`s that give one key at once can leave the older row. | Without their one operator, a row that moves between filters is lost. It was found late, and mended only where no update can take a row out. |
+| C | Avro files with large blocks are read five times as slowly, if a task takes several in turn. | They used to fill the heap. |
+| D | A notice of skipped offsets hides another input's problem. | The skip used to be silent. |
 | D | An idle pipeline with short epochs starves its neighbours' logs, and slow reads starve heavy logs. | The same window keeps the brief's fourth promise, and gaps are allowed where delays are not. |
 | D | `upgrade` asks after some added fields and constants, and after any fix before a key that comes from state. | It used to accept changed keys. |
 | D | A finished pipeline bars a new one that filters into its table. | Letting it through would bring back the lost row. It has no case. |
@@ -223,7 +225,7 @@ The live run on 64 machines that waited 117 s was not repeated. Twelve of its ha
 | The operator's tools and replay | 11 | 8 | 6 | 11 |
 | Keys, divided tables, clocks, roles and going back | 6 | 2 | 6 | 3, and 1 in part |
 | Followed files, uploads and exits | 3 | 1 | 3 | 2 |
-| Connectors and leaders | 6 | 1 | 6 | MEND2 |
+| Connectors and leaders | 6 | 1 | 6 | 3, and 1 in part |
 | SQL's second batch, state and pseudonyms | 2 | 1 | 2 | 2 |
 | [The fleet, pushed further](the-fleet-at-its-limits.md#an-independent-push) | 3 | 0 | Not known | None |
 
