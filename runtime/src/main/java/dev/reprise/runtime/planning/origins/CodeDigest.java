@@ -211,7 +211,7 @@ final class CodeDigest {
     } else {
       meet(type);
       try {
-        Bytecode.fieldsOf(type).forEach(it -> value(Bytecode.valueOf(it, value)));
+        version.additions.commonFieldsOf(type).forEach(it -> value(Bytecode.valueOf(it, value)));
       } catch (LinkageError _) {
         write(UUID.randomUUID());
       }
@@ -299,10 +299,16 @@ final class CodeDigest {
         .forEach(this::method);
     try {
       annotations(type);
-      for (Field field : Bytecode.fieldsOf(type)) {
+      for (Class<?> each = type; each != null && code.isInJar(each); each = each.getSuperclass()) {
+        if (!version.members.containsKey(each.getName())) {
+          version.members.put(each.getName(), Additions.Members.of(each));
+        }
+      }
+      for (Field field : version.additions.commonFieldsOf(type)) {
         write(field.getName());
         annotations(field);
       }
+      version.additions.commonConstantsOf(type).forEach(this::annotations);
       if (type.isSealed()) {
         Stream.of(type.getPermittedSubclasses()).forEach(this::meet);
       }
@@ -356,7 +362,7 @@ final class CodeDigest {
   }
 
   private void addCode(Method method) {
-    MethodOutline outline = version.outlines.computeIfAbsent(method, MethodOutline::of);
+    MethodOutline outline = version.outlineOf(method);
     texts.append(outline.shape());
     for (MethodOutline.Use use : outline.uses()) {
       if (defining && use.handedOver()) {
@@ -366,6 +372,7 @@ final class CodeDigest {
         case FieldInstruction it -> addField(method, it, use.owner(), use.type());
         case InvokeInstruction it ->
             addCall(
+                method.owner,
                 use.owner(),
                 it.owner().asSymbol(),
                 it.name().stringValue(),
@@ -395,6 +402,7 @@ final class CodeDigest {
       }
       default ->
           addCall(
+              user,
               Bytecode.load(user, handle.owner()),
               handle.owner(),
               handle.methodName(),
@@ -405,6 +413,7 @@ final class CodeDigest {
   }
 
   private void addCall(
+      Class<?> user,
       @Nullable Class<?> declared,
       ClassDesc owner,
       String name,
@@ -418,6 +427,9 @@ final class CodeDigest {
         && declared != null
         && declared.getPackageName().equals("java.util")) {
       mayChangeCollections = CHANGES.matcher(name).matches();
+    }
+    if (!isOfLibrary(user) && !user.getName().startsWith("org.apache.flink.")) {
+      texts.append(version.additions.noticedBy(declared, name, type));
     }
     if (declared == Pipeline.class) {
       write(version.parameters);

@@ -25,8 +25,12 @@ final class Inspected {
   /** A digest of the jar's files other than classes. */
   final String resources;
 
-  final Map<Bytecode.Method, MethodOutline> outlines = new HashMap<>();
+  final Additions additions;
 
+  /** By name, the jar's classes that any digest has met. */
+  final Map<String, Additions.Members> members = new HashMap<>();
+
+  private final Map<Bytecode.Method, MethodOutline> outlines = new HashMap<>();
   private final Map<Bytecode.Method, String> digests = new HashMap<>();
   private @Nullable Defining defining;
 
@@ -37,7 +41,8 @@ final class Inspected {
    */
   record Defining(String digest, Set<String> statics) {}
 
-  Inspected(Class<?> definition, String parameters, String resources) {
+  Inspected(Class<?> definition, String parameters, String resources, Additions additions) {
+    this.additions = additions;
     this.definition = definition;
     this.parameters = parameters;
     this.resources = resources;
@@ -48,6 +53,10 @@ final class Inspected {
         definition.getClassLoader() instanceof RedirectingLoader loader
             ? loader.inspectedClasses()
             : Set.of();
+  }
+
+  MethodOutline outlineOf(Bytecode.Method method) {
+    return outlines.computeIfAbsent(method, it -> MethodOutline.of(it, additions.standInsOf(it)));
   }
 
   String digestOf(Bytecode.Method method) {

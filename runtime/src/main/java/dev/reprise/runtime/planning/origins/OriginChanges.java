@@ -49,12 +49,21 @@ public final class OriginChanges {
       Map<String, String> converters,
       Map<String, List<ValueOrigin>> folds) {}
 
+  private record Version(Map<String, Summary> operators, Map<String, Additions.Members> classes) {}
+
+  private interface Inspection<E extends Exception> {
+    List<Optional<Version>> ofBoth(Additions old, Additions now) throws E;
+  }
+
   private final Map<String, Summary> was;
   private final Map<String, Summary> is;
 
-  private OriginChanges(Map<String, Summary> was, Map<String, Summary> is) {
-    this.was = was;
-    this.is = is;
+  /** The same comparison without any {@link Additions}, if there are some and they may matter. */
+  private @Nullable OriginChanges butForAdditions;
+
+  private OriginChanges(Version was, Version is) {
+    this.was = was.operators;
+    this.is = is.operators;
   }
 
   /**
@@ -62,14 +71,11 @@ public final class OriginChanges {
    * node.
    */
   public static @Nullable OriginChanges between(Program was, Program is) throws IOException {
-    List<Optional<Map<String, Summary>>> both =
+    return of((old, now) ->
         Parallel.map(
             it -> Thread.ofPlatform().daemon().start(it),
-            List.of(was, is),
-            it -> Optional.ofNullable(summariesOf(it)));
-    Map<String, Summary> before = both.getFirst().orElse(null);
-    Map<String, Summary> after = both.getLast().orElse(null);
-    return before == null || after == null ? null : new OriginChanges(before, after);
+            List.of(Map.entry(was, old), Map.entry(is, now)),
+            it -> inspect(it.getKey(), it.getValue())));
   }
 
   /**
@@ -78,28 +84,52 @@ public final class OriginChanges {
    */
   public static @Nullable OriginChanges between(
       PipelineDefinition was, PipelineDefinition is, Map<String, String> parameters) {
-    Map<String, Summary> before = summariesOf(() -> was, parameters, "");
-    Map<String, Summary> after = before == null ? null : summariesOf(() -> is, parameters, "");
-    return before == null || after == null ? null : new OriginChanges(before, after);
+    return of((old, now) ->
+        List.of(inspect(() -> was, parameters, "", old), inspect(() -> is, parameters, "", now)));
   }
 
-  private static @Nullable Map<String, Summary> summariesOf(Program program) throws IOException {
+  private static <E extends Exception> @Nullable OriginChanges of(Inspection<E> inspection)
+      throws E {
+    List<Optional<Version>> both = inspection.ofBoth(Additions.NONE, Additions.NONE);
+    OriginChanges changes = of(both);
+    if (changes != null && changes.was.keySet().stream().anyMatch(changes::castsDoubtOn)) {
+      var before = both.getFirst().orElseThrow().classes;
+      var after = both.getLast().orElseThrow().classes;
+      var old = new Additions("old", before, after);
+      if (!old.isEmpty()) {
+        changes.butForAdditions = of(inspection.ofBoth(old, new Additions("new", after, before)));
+      }
+    }
+    return changes;
+  }
+
+  private static @Nullable OriginChanges of(List<Optional<Version>> both) {
+    return both.stream().allMatch(Optional::isPresent)
+        ? new OriginChanges(both.getFirst().orElseThrow(), both.getLast().orElseThrow())
+        : null;
+  }
+
+  private boolean castsDoubtOn(String operator) {
+    return mayChangeKeysOf(operator) || !changedFoldsOf(operator).isEmpty();
+  }
+
+  private static Optional<Version> inspect(Program program, Additions additions) throws IOException {
     try (PipelineCode code = PipelineCode.confinedToInspect(program.jar)) {
-      return summariesOf(code, program.parameters, resourcesOf(program.jar));
+      return inspect(code, program.parameters, resourcesOf(program.jar), additions);
     }
   }
 
-  private static @Nullable Map<String, Summary> summariesOf(
-      Supplier<PipelineDefinition> code, Map<String, String> parameters, String resources) {
+  private static Optional<Version> inspect(
+      Supplier<PipelineDefinition> code, Map<String, String> parameters, String resources, Additions additions) {
     try {
       Dataflow dataflow = Dataflow.of(code.get(), parameters);
       if (code instanceof PipelineCode confined && confined.refused() != null) {
-        return null;
+        return Optional.empty();
       }
       Map<String, String> own = new TreeMap<>(parameters);
       own.keySet().removeIf(it -> it.startsWith("reprise."));
-      var origins =
-          new Origins(new Inspected(dataflow.definedBy(), own.toString(), resources), dataflow);
+      var version = new Inspected(dataflow.definedBy(), own.toString(), resources, additions);
+      var origins = new Origins(version, dataflow);
       Map<String, Summary> all = new TreeMap<>();
       for (var stage : dataflow.stages()) {
         String name = stage.name();
@@ -113,10 +143,10 @@ public final class OriginChanges {
                 origins.convertersOf(name),
                 origins.foldsOf(name)));
       }
-      return all;
+      return Optional.of(new Version(all, version.members));
     } catch (RuntimeException | Error e) {
       LOG.debug("The code could not be followed", e);
-      return null;
+      return Optional.empty();
     }
   }
 
@@ -138,7 +168,8 @@ public final class OriginChanges {
 
   /** Whether a kind of key may have become another. A new input or a dropped one is no change. */
   public boolean mayChangeKeysOf(String operator) {
-    if (!(was.get(operator) instanceof Summary before && is.get(operator) instanceof Summary now)) {
+    if (!(was.get(operator) instanceof Summary before && is.get(operator) instanceof Summary now)
+        || (butForAdditions != null && !butForAdditions.mayChangeKeysOf(operator))) {
       return false;
     }
     return !mayBeSame(before.keys, now.keys)
@@ -226,6 +257,9 @@ public final class OriginChanges {
           names.add(name);
         }
       });
+    }
+    if (butForAdditions != null) {
+      names.retainAll(butForAdditions.changedFoldsOf(operator));
     }
     return names;
   }
