@@ -66,8 +66,26 @@ final class BlockShare {
 
   private long keptBytes;
 
+  /** How often a large block has been expanded from its start. */
+  int largeBlocksOpened;
+
+  /** The reader whose large block has pushed out another, until that block ends. */
+  private @Nullable Object crowding;
+
+  private boolean mustGoOn;
+
   /** The block that was just cut, if it was too large to be written whole. */
   private @Nullable BlockLines large;
+
+  /**
+   * Whether the last read stopped in a block that should be ended before any other is read. Blocks
+   * that took turns to push each other out would be expanded from their starts at every read.
+   */
+  boolean takeMustGoOn() {
+    boolean was = mustGoOn;
+    mustGoOn = false;
+    return was;
+  }
 
   /** As {@link Framing#cut}. {@link #keep} must follow, if the framing has blocks. */
   int cut(Framing framing, Bytes bytes, long offset, boolean last, int limit, ByteWriter lines)
@@ -121,7 +139,9 @@ final class BlockShare {
       try (BlockLines oldest = rests.pollFirstEntry().getValue()) {
         keptBytes -= oldest.heldBytes();
       }
+      crowding = rest instanceof Held ? crowding : reader;
     }
+    mustGoOn = reader.equals(crowding);
     rests.put(reader, rest);
   }
 
@@ -134,6 +154,7 @@ final class BlockShare {
     if (large == null && taken == 0 && hasAtMost(limit, lines)) {
       return 0;
     }
+    largeBlocksOpened += large != null ? 1 : 0;
     BlockLines block = large != null ? large : new Held(lines.toArray());
     large = null;
     long skipped = 0;
@@ -146,6 +167,7 @@ final class BlockShare {
     }
     long more = write(block, limit, lines, taken);
     if (block.left() == 0) {
+      crowding = reader.equals(crowding) ? null : crowding;
       block.close();
       return 0;
     }

@@ -120,6 +120,9 @@ public final class SourceIntake {
 
   private final Set<Lane> unread = new HashSet<>();
 
+  /** The partition that {@linkplain BlockShare#takeMustGoOn must end its block} first. */
+  private @Nullable Lane inLargeBlock;
+
   private @Nullable Lane begunUnordered;
   private int nextNumber;
   private int everyones;
@@ -433,6 +436,9 @@ public final class SourceIntake {
     if (behind.lowerKey(lane.name) != null) {
       return behind.firstEntry().getValue().number;
     }
+    if (inLargeBlock != null) {
+      return inLargeBlock.number;
+    }
     // Nothing is gained by taking unordered partitions in turns, and each that is begun takes
     // memory.
     if (!lane.ordered && begunUnordered != null) {
@@ -469,6 +475,11 @@ public final class SourceIntake {
     Status status = lane.read(limit, chunk.reset(lane.lines));
     if (!lane.ordered) {
       begunUnordered = status == Status.MORE ? lane : null;
+    }
+    if (source instanceof FolderSource files && files.blocks.takeMustGoOn() && status == Status.MORE) {
+      inLargeBlock = lane;
+    } else if (lane.equals(inLargeBlock)) {
+      inLargeBlock = null;
     }
     Bytes lines = chunk.lines();
     boolean caughtUp = status != Status.MORE && status != Status.WAITING;
@@ -607,6 +618,7 @@ public final class SourceIntake {
       unread.remove(lane);
     }
     if (then == Then.GONE) {
+      inLargeBlock = lane.equals(inLargeBlock) ? null : inLargeBlock;
       lanes.remove(lane.number);
       behind.remove(lane.name);
       own.remove(lane.name);

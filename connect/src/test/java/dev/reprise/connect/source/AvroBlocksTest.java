@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -174,6 +175,41 @@ class AvroBlocksTest {
       }
     }
     assertThat(read).isEqualTo(ALL);
+  }
+
+  /** Each open block of xz counts as over 8 MB, so three fit. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void largeBlocksTakeTurnsOnlyWhileAllFit(int files) throws IOException {
+    Schema text = Schema.create(Schema.Type.STRING);
+    for (int n = 0; n < files; n++) {
+      try (var blocks = new DataFileWriter<String>(new GenericDatumWriter<>(text))) {
+        blocks.setCodec(CodecFactory.xzCodec(0)).setSyncInterval(1 << 24);
+        blocks.create(text, in.resolve(n + ".avro").toFile());
+        for (long each : ALL) {
+          blocks.append("x".repeat(50_000) + each);
+        }
+      }
+    }
+    try (var run = new Followers(in + "?follow=true")) {
+      run.encoding = new Encoding.Avro(text.toString(), null);
+      Followers.Task task = run.start(1).tasks.getFirst();
+      task.look();
+      var waiting = new ArrayDeque<>(task.partitions());
+      int redirected = 0;
+      while (!waiting.isEmpty()) {
+        int asked = waiting.remove();
+        waiting.add(asked);
+        int turn = task.intake.turnOf(asked);
+        if (task.read(turn, Integer.MAX_VALUE) != Source.Status.MORE) {
+          waiting.remove(turn);
+        }
+        redirected += turn == asked ? 0 : 1;
+      }
+      assertThat(run.commit().committed).hasSize(files * ALL.size());
+      assertThat(task.source.blocks.largeBlocksOpened).isBetween(files, 3 * files);
+      assertThat(redirected > 0).isEqualTo(files > 3);
+    }
   }
 
   @Test
