@@ -31,7 +31,7 @@ final class KafkaInputRules implements InputRules {
   public void checkChange(
       String input, String was, String is, List<Source.Partition> planned, Survey survey)
       throws IOException {
-    if (START.matcher(is).find() && !start(is).equals(start(was))) {
+    if (START.matcher(is).find() && !start(is).equals(start(was)) && !endsSkipping(was, is)) {
       throw new IllegalArgumentException(
           "input '%s' carries on from its position, so start=%s would have no effect; leave it out. To read from there, give the input a new name and add --drop %s, or submit another pipeline"
               .formatted(input, start(is), input));
@@ -45,6 +45,13 @@ final class KafkaInputRules implements InputRules {
                 .formatted(input, place(was), place(is), input));
       }
     }
+  }
+
+  /** An input leaves out {@code start=group} to skip lost records, and then takes it back. */
+  private static boolean endsSkipping(String was, String is) {
+    return start(is).equals("group")
+        && !START.matcher(was).find()
+        && was.matches(".*[?&]auto\\.offset\\.reset=earliest(&.*)?");
   }
 
   private static String place(String url) {

@@ -161,6 +161,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     return fetcher.holdUp(System.nanoTime()).or(this::skippedNotice);
   }
 
+  /** Its first words rank it below other problems: see {@link Source#holdUp}. */
   private Optional<String> skippedNotice() {
     return skipped.entrySet().stream()
         .findFirst()

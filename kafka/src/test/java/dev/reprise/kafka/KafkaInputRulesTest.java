@@ -31,6 +31,17 @@ class KafkaInputRulesTest {
   }
 
   @Test
+  void anInputThatLeftOutItsGroupToSkipLossesMayTakeItBack() throws IOException {
+    String own = "kafka://one:1/scans?start=group&group=g";
+    String skipping = "kafka://one:1/scans?auto.offset.reset=earliest";
+    RULES.checkChange("in", own, skipping, topic("id"), _ -> topic("id"));
+    RULES.checkChange("in", skipping, own, topic("id"), _ -> topic("id"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() ->
+            RULES.checkChange("in", "kafka://one:1/scans", own, topic("id"), _ -> topic("id")));
+  }
+
+  @Test
   void otherBrokersWillDoIfTheyHaveTheSameTopic() throws IOException {
     check("kafka://two:1,three:1/scans?start=latest", "id 4 at-most");
     assertThatIllegalArgumentException()

@@ -133,6 +133,15 @@ public record OperatorGauge(
     return behind || limited;
   }
 
+  /** Whether a {@code held} tells only of the past, and so may last while all is well. */
+  public static boolean isNotice(String held) {
+    return held.startsWith("the input went on");
+  }
+
+  static @Nullable String graver(@Nullable String held, @Nullable String other) {
+    return held == null || (other != null && isNotice(held) && !isNotice(other)) ? other : held;
+  }
+
   /** One gauge for each operator, in the order that they first appear. */
   public static List<OperatorGauge> byOperator(Stream<OperatorGauge> gauges) {
     Map<String, OperatorGauge> merged = new LinkedHashMap<>();
@@ -158,7 +167,7 @@ public record OperatorGauge(
         Math.max(stuckMillis, other.stuckMillis),
         behind || other.behind,
         idle && other.idle,
-        held != null ? held : other.held,
+        graver(held, other.held),
         live || other.live,
         remakes + other.remakes,
         limited || other.limited,

@@ -217,7 +217,8 @@ public interface Source extends Closeable {
 
   /**
    * What keeps records from being read, if that has lasted long enough to tell an operator. Each
-   * task asks a few times a second, and {@code reprise status} shows the answer as a problem.
+   * task asks a few times a second, and {@code reprise status} shows the answer as a problem. One
+   * that starts with "the input went on" holds nothing up, and gives way to any other problem.
    */
   default Optional<String> holdUp() {
     return Optional.empty();

@@ -3,9 +3,9 @@ package dev.reprise.cluster.leader;
 import dev.reprise.protocol.Member;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Plan;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts into words what a running attempt is waiting for, from its operators' gauges. */
@@ -23,7 +23,7 @@ record Holdups(Plan plan, List<OperatorGauge> gauges) {
   @Nullable String first(long epoch, List<Member> late, long overdueMillis) {
     for (OperatorGauge gauge : gauges) {
       if (gauge.stuckMillis() > STUCK_MILLIS) {
-        String held = plan.isSource(gauge.operator()) ? gauge.held() : null;
+        String held = plan.isSource(gauge.operator()) ? said(Stream.of(gauge)).filter(it -> !OperatorGauge.isNotice(it)).findAny().orElse(null) : null;
         return "%s has been on one batch for %d s: %s"
             .formatted(
                 gauge.operator(),
@@ -45,13 +45,28 @@ record Holdups(Plan plan, List<OperatorGauge> gauges) {
         .orElse("");
   }
 
-  /** What holds a source comes first, since it may also be why an operator waits. */
+  /**
+   * What holds a source comes first, since it may also be why an operator waits. Every source is
+   * named, as what one says may last for long.
+   */
   private @Nullable String heldInput() {
-    return gauges.stream()
-        .sorted(Comparator.comparing(it -> !plan.isSource(it.operator())))
-        .map(OperatorGauge::held)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    List<String> ofSources = holdups(true).distinct().toList();
+    return ofSources.isEmpty()
+        ? holdups(false).findFirst().orElse(null)
+        : String.join("; also ", ofSources);
+  }
+
+  private Stream<String> holdups(boolean ofSources) {
+    return said(gauges.stream().filter(it -> plan.isSource(it.operator()) == ofSources))
+        .filter(it -> !OperatorGauge.isNotice(it));
+  }
+
+  /** What an input tells of its past, which matters less than any other problem. */
+  static @Nullable String notice(List<OperatorGauge> gauges) {
+    return said(gauges.stream()).filter(OperatorGauge::isNotice).findFirst().orElse(null);
+  }
+
+  private static Stream<String> said(Stream<OperatorGauge> gauges) {
+    return gauges.flatMap(it -> Stream.ofNullable(it.held()));
   }
 }

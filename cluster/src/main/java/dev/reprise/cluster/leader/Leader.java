@@ -664,6 +664,7 @@ public final class Leader {
     } else {
       state = PipelineStatus.State.STARTING;
     }
+    List<OperatorGauge> gauges = attempt == null ? List.of() : attempt.gauges();
     Problem problem =
         Stream.of(
                 new Problem(writer.problem(), false),
@@ -675,7 +676,8 @@ public final class Leader {
                 new Problem(now.ended() ? null : failureAndHoldup(now), false),
                 new Problem(attempt == null ? null : attempt.delay(), true),
                 new Problem(housekeeper.problem(), false),
-                new Problem(publisher.keptFiles.question(), true))
+                new Problem(publisher.keptFiles.question(), true),
+ new Problem(phase == Phase.RUNNING ? Holdups.notice(gauges) : null, true))
             .filter(it -> it.text != null)
             .findFirst()
             .orElse(new Problem(null, false));
@@ -683,7 +685,6 @@ public final class Leader {
       String other = problem.text == null || problem.delay ? "" : "; also " + problem.text;
       problem = new Problem("the store is full" + other, false);
     }
-    List<OperatorGauge> gauges = attempt == null ? List.of() : attempt.gauges();
     PipelineStatus.Behind behind = backlog.status(now);
     return new PipelineStatus(
         pipeline,
