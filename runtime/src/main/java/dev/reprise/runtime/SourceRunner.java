@@ -459,7 +459,9 @@ final class SourceRunner extends TaskRunner {
         unheld = false;
         owner.moves.sources.back(self, firstEpoch - 1);
       }
-      held = OperatorGauge.graver(Objects.requireNonNull(source).holdUp().orElse(null), firstBacklog.holdUp(now));
+      held =
+          OperatorGauge.graver(
+              Objects.requireNonNull(source).holdUp().orElse(null), firstBacklog.holdUp(now));
       backlog = intake.backlog();
       nextDiscoveryAt = now + DISCOVERY_NANOS;
     }

@@ -23,7 +23,13 @@ record Holdups(Plan plan, List<OperatorGauge> gauges) {
   @Nullable String first(long epoch, List<Member> late, long overdueMillis) {
     for (OperatorGauge gauge : gauges) {
       if (gauge.stuckMillis() > STUCK_MILLIS) {
-        String held = plan.isSource(gauge.operator()) ? said(Stream.of(gauge)).filter(it -> !OperatorGauge.isNotice(it)).findAny().orElse(null) : null;
+        String held =
+            plan.isSource(gauge.operator())
+                ? said(Stream.of(gauge))
+                    .filter(it -> !OperatorGauge.isNotice(it))
+                    .findAny()
+                    .orElse(null)
+                : null;
         return "%s has been on one batch for %d s: %s"
             .formatted(
                 gauge.operator(),

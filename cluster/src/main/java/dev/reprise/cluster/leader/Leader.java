@@ -677,7 +677,7 @@ public final class Leader {
                 new Problem(attempt == null ? null : attempt.delay(), true),
                 new Problem(housekeeper.problem(), false),
                 new Problem(publisher.keptFiles.question(), true),
- new Problem(phase == Phase.RUNNING ? Holdups.notice(gauges) : null, true))
+                new Problem(phase == Phase.RUNNING ? Holdups.notice(gauges) : null, true))
             .filter(it -> it.text != null)
             .findFirst()
             .orElse(new Problem(null, false));

@@ -476,7 +476,9 @@ public final class SourceIntake {
     if (!lane.ordered) {
       begunUnordered = status == Status.MORE ? lane : null;
     }
-    if (source instanceof FolderSource files && files.blocks.takeMustGoOn() && status == Status.MORE) {
+    if (source instanceof FolderSource files
+        && files.blocks.takeMustGoOn()
+        && status == Status.MORE) {
       inLargeBlock = lane;
     } else if (lane.equals(inLargeBlock)) {
       inLargeBlock = null;

@@ -536,7 +536,11 @@ class KafkaIT {
     var skipping = Map.of("auto.offset.reset", "earliest");
     var first = new Tail(place, skipping, Cursor.START);
     assertThat(first.offsets).containsExactly(2L);
-    assertThat(first.holdUp).get().asString().startsWith("the input went on").contains("0 to 1 of skipped-in-0");
+    assertThat(first.holdUp)
+        .get()
+        .asString()
+        .startsWith("the input went on")
+        .contains("0 to 1 of skipped-in-0");
     assertThat(new Tail(place, skipping, first.end).holdUp).isEqualTo(first.holdUp);
 
     var strict = new Tail(place, Map.of(), first.end);

@@ -47,9 +47,11 @@ final class Additions {
   static final Additions NONE = new Additions("", Map.of(), Map.of());
 
   private static final Pattern PRINTS =
-      Pattern.compile("(deepT|t)oString|(deepH|h)ash(Code)?|valueOf|append|insert|format(ted)?|print(f|ln)?|writeObject");
+      Pattern.compile(
+          "(deepT|t)oString|(deepH|h)ash(Code)?|valueOf|append|insert|format(ted)?|print(f|ln)?|writeObject");
   private static final Pattern REFLECTS =
-      Pattern.compile("get(Declared)?(Field|Method|Constructor)s?|getRecordComponents|getEnumConstants");
+      Pattern.compile(
+          "get(Declared)?(Field|Method|Constructor)s?|getRecordComponents|getEnumConstants");
 
   /** Differs between the versions, so a digest that has it does too. */
   private final String mark;
@@ -185,7 +187,10 @@ final class Additions {
         names.put(slot, each.getName());
         slot += TypeKind.from(each.getType()).slotSize();
       }
-      if (!method.type.parameterList().equals(parts.stream().map(it -> Bytecode.describe(it.getType())).toList())) {
+      if (!method
+          .type
+          .parameterList()
+          .equals(parts.stream().map(it -> Bytecode.describe(it.getType())).toList())) {
         names.clear();
       }
     }

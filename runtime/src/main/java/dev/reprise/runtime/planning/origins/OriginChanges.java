@@ -113,14 +113,18 @@ public final class OriginChanges {
     return mayChangeKeysOf(operator) || !changedFoldsOf(operator).isEmpty();
   }
 
-  private static Optional<Version> inspect(Program program, Additions additions) throws IOException {
+  private static Optional<Version> inspect(Program program, Additions additions)
+      throws IOException {
     try (PipelineCode code = PipelineCode.confinedToInspect(program.jar)) {
       return inspect(code, program.parameters, resourcesOf(program.jar), additions);
     }
   }
 
   private static Optional<Version> inspect(
-      Supplier<PipelineDefinition> code, Map<String, String> parameters, String resources, Additions additions) {
+      Supplier<PipelineDefinition> code,
+      Map<String, String> parameters,
+      String resources,
+      Additions additions) {
     try {
       Dataflow dataflow = Dataflow.of(code.get(), parameters);
       if (code instanceof PipelineCode confined && confined.refused() != null) {

@@ -369,7 +369,8 @@ class OriginChangesTest {
   private static final Map<String, List<String>> EDITS =
       Map.of(
           "field", List.of("long grams,", "long grams, double fee, Optional<String> note,"),
-          "total", List.of("{ public long", "{ List<String> notes = new ArrayList<>(); public long"),
+          "total",
+              List.of("{ public long", "{ List<String> notes = new ArrayList<>(); public long"),
           "last", List.of("IN, OUT", "IN, OUT, LOST"),
           "first", List.of("IN, OUT", "LOST, IN, OUT"),
           "size", List.of("LARGE(2)", "LARGE(2), HUGE(3)"),
