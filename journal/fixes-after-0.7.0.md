@@ -242,6 +242,12 @@ They found these arguments sound: lines that are deleted while no task holds the
 - Rounds 1 to 4 of `faults/run` held every promise at a8cdd938b, with 88 faults and 678 moves.
 - `faults/rolling/run` no longer built, since its patch used a frame that the speed work had taken. With another, a tester saw all 15 checks hold at 62d17bc3f.
 
+These came after the landing's last commit, a617d6980:
+
+- Of the 147 scripts of 0.7.0's open bugs, 143 are right. The others are known issues: the threads of moved tasks, a join on the key, windows over a followed folder, and the new `restore` on old nodes. Of their controls, 146 are right, and that of `upgraded-store-stays-open.sh` can't set itself up.
+- Rounds 5 to 7 of `faults/run` held.
+- `faults/run pressure crowd` passes with seed 1 and fails with seed 4.
+
 ### What went wrong in the work
 
 - The first whole run of the tests had seven failures, and later commits added one. Each lane had run its own module's tests, and not those of the modules above it.
@@ -251,3 +257,8 @@ They found these arguments sound: lines that are deleted while no task holds the
 - One option was added, `apply --keep-state`, since `apply` could not answer what `upgrade` asks.
 - Two earlier scripts, `brokers/*-overtakes-waiting-epochs.sh`, need a record that is too large to commit. That now fails before the commit, so they probably can't set themselves up.
 - The manual is still over its 74,000 words.
+- These failed once and are not explained: `FeedModelTest` with 60 seeds, at a question that it did not expect, and `MovedFilesTest`, which now waits for a tick of the clock.
+- The cases of K18 and K19 on real processes were deleted with their fix, which left only tests in the simulation.
+- Two guarantees are weaker than in 0.7.0. The fourth promise assumes a least rate of the link, and a narrow chain needs the store for lines behind a fix upstream.
+- Two bugs left the list with less than a fix. `purge` only names backups and `reprise_refused`, and what a function adds to a total is now called allowed.
+- Four thresholds were added: `status` waits 1 s for keys and 2 s for a server, recording resumes once ten epochs fit, the access log keeps 400 days, and the logs' window rests on the least rate.
