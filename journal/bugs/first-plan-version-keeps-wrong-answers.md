@@ -21,3 +21,5 @@ We also stopped version 1 at a time with too many digits in a key, and took that
 **Left.** A `BIGINT` sum that has wrapped already looks like any other. A CSV header, such a time, a deletion in a temporal join, an empty aggregate of the user's own, and Parquet's text as bytes still need version 2, and don't stop. We did not try the last three.
 
 A tester found that the stop for text also came at `'100.50' >= 100`, whose answer the cut leaves right. It now goes by the operator, and `queries.sql` has the case.
+
+Another tester found that the check compiled a pattern for each row, so that `WHERE s > 100` over 24 million texts took 25 s where 0.7.0 took 6. It is now a loop, and took 8 and 11 s beside 5 and 4 s at version 3, on a busy machine. The rest is the exact parse, which the check needs. No test times it.

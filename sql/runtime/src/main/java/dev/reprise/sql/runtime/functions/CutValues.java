@@ -18,7 +18,7 @@ public final class CutValues {
    */
   public static String comparedWith(
       String text, BigDecimal number, int scale, boolean rounds, int harmless) {
-    if (text.indexOf('.') >= 0 && text.strip().matches("[-+]?[0-9]*\\.[0-9]+")) {
+    if (isFraction(text.strip())) {
       var exact = new BigDecimal(text.strip());
       BigDecimal cut = exact.setScale(scale, rounds ? RoundingMode.HALF_UP : RoundingMode.DOWN);
       int side = exact.compareTo(number);
@@ -27,6 +27,22 @@ public final class CutValues {
       }
     }
     return text;
+  }
+
+  /** Whether it is like {@code -12.50}. This runs for each row, where a pattern is too slow. */
+  private static boolean isFraction(String text) {
+    int point = text.indexOf('.');
+    if (point < 0 || point == text.length() - 1) {
+      return false;
+    }
+    for (int at = 0; at < text.length(); at++) {
+      char it = text.charAt(at);
+      boolean sign = at == 0 && (it == '-' || it == '+');
+      if (!sign && at != point && (it < '0' || it > '9')) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** LAG's default in its column's type. It is {@code whole} if a cast back gives it again. */
