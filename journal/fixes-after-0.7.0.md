@@ -196,7 +196,7 @@ The known issues have 21 rows of class A, 3 of B, 17 of C and 31 of D. Fourteen 
 | A | At plan version 3, two `INSERT`s that give one key at once can leave the older row. | Without their one operator, a row that moves between filters is lost. It was found late, and mended only where no update can take a row out. |
 | C | Avro files with large blocks are read five times as slowly, if a task takes several in turn. | They used to fill the heap. |
 | D | A notice of skipped offsets hides another input's problem. | The skip used to be silent. |
-| D | An idle pipeline with short epochs starves its neighbours' logs, and slow reads starve heavy logs. | The same window keeps the brief's fourth promise, and gaps are allowed where delays are not. |
+| D | Slow reads starve heavy logs. An idle pipeline with short epochs starved its neighbours' too, which [was then mended](bugs/idle-short-epochs-starve-neighbours-logs.md). | The same window keeps the brief's fourth promise, and gaps are allowed where delays are not. |
 | D | `upgrade` asks after some added fields and constants, and after any fix before a key that comes from state. | It used to accept changed keys. |
 | D | A finished pipeline bars a new one that filters into its table. | Letting it through would bring back the lost row. It has no case. |
 

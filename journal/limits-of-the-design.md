@@ -187,3 +187,10 @@ The argument does not cover a store whose writes are slow while its reads are qu
 ## Deleted keys of a folder
 
 Nobody but its author has checked this. A file of any age may still arrive, and only a key's last change says that the row in it is older than the deletion. A lifetime could drop that change, but a late or slowly read file would then bring the row back in silence, which is worse than state that grows.
+
+## An idle neighbour
+
+A node can't tell when an idle pipeline will get a record. So [the argument for a distant store](#heavy-logs-for-a-distant-store) holds with that pipeline's epoch as E, whoever makes the logs.
+With g of 4.5 MB/s, L of 30 ms and r of 225 kB/s, keeping up puts 135 kB in the link, which take 600 ms. A record that comes just then, with epochs of 100 ms, is delayed by more than two.
+
+One promise must therefore give. Holding logs to the idle epoch gives gaps all day on a healthy store. Holding them to the link as it was last seen delays only a record that comes before the link has drained after a sudden narrowing. We chose the second, which is a known issue. Release 0.7.0 counted every epoch as at least 2 s, and so delayed such records too.

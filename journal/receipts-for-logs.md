@@ -54,6 +54,20 @@ The promise now comes first wherever [both can't be had](limits-of-the-design.md
 | 1 s | 50 to 150 ms | 20 MB/s | 17 MB/s |
 | 2 s | 0.8 to 1.1 s | 750 kB/s | 380 to 500 kB/s, if a commit is two writes |
 
-A tester, a model, also showed that an idle neighbour with 100 ms epochs starves the logs of a pipeline with long ones, on a store that answers after 30 ms. That is open. Leaving idle pipelines out of the window would mend it, but their first record could then be delayed by more than two epochs.
+A tester, a model, also showed that an idle neighbour with 100 ms epochs starves the logs of a pipeline with long ones, on a store that answers after 30 ms. That is [mended](bugs/idle-short-epochs-starve-neighbours-logs.md).
 
 The table's tests are now expected to fail, beside others with quicker reads or lighter logs. The uploads also grew by about 350 lines, since a body that can wait needs a way through each client.
+
+## A second try at those costs
+
+None of these was kept, and the tests are still expected to fail. The figures are the seconds by which the logs are behind, in the simulation. The tests allow 1 s in the first three columns, and 4 s in the last.
+
+| Try | 50 ms | 500 ms | 1 s | 2 s | Why it lost |
+|---|---|---|---|---|---|
+| As it is | 58 | 10 | 7.4 | 13 to 23 | |
+| [Every part is cut to fill the window](paths/fill-the-window.patch) | 58 | Under 1 | 12 | 12 to 20 | Of 600 random narrowings, two then delayed a record by over two epochs, and the worst by 2.8 against 1.7. It needs four times the reads. |
+| Only a log's first part is | 58 | 1.7 | 12 | 12 to 20 | One row of the promise's sweep failed. |
+| Every part is, and a receipt counts for all earlier parts | 58 | Under 1 | 2.9 | 12 to 20 | So did one here. |
+| Every part is, and the window grows by what the narrowest link carries in a round trip | 58 | Under 1 | 12 | 5 to 10 | It mends no more rows, and has the faults of the first try. |
+
+The first column can't be mended: its reads take most of an epoch, far beyond [the sixth that any sender needs](limits-of-the-design.md#heavy-logs-for-a-distant-store). That argument does not rule out the others.

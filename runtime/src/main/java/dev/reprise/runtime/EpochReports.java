@@ -131,6 +131,7 @@ final class EpochReports {
   synchronized void active(long epoch) {
     if (epoch > lastActiveEpoch) {
       lastActiveEpoch = epoch;
+      owner.uploads.active(epoch);
       owner.report(new Report.Active(epoch));
     }
   }

@@ -240,7 +240,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     injected = barrier.epoch();
     tablesLoaded =
         tablesLoaded || InputProgress.tablesAreLoaded(assignment.plan(), barrier.inputs());
-    uploads.barrier();
+    uploads.barrier(barrier.epoch());
     sources.forEach(source -> source.inject(barrier));
     epochs.injected(barrier.epoch());
   }

@@ -21,6 +21,7 @@ final class LogBudget {
   private long bytes;
   private long safeBytes;
   private double epochSeconds;
+  private double idleEpochSeconds;
 
   /** The bytes of logs that have landed within about a second before {@link #landedAt}. */
   private double landedBytes;
@@ -30,12 +31,13 @@ final class LogBudget {
   /** For how long small logs have queued, and have each taken longer than a usual commit. */
   private double stuckSeconds;
 
-  /** Takes the shortest epoch that logs could delay, and the node's rate of state and output. */
-  void protect(double epochSeconds, double bytesASecond) {
-    boolean resting = bytes == safeBytes || epochSeconds < this.epochSeconds;
+  /** Takes what {@link LogWindow#protect} does. */
+  void protect(double epochSeconds, double idleEpochSeconds, double bytesASecond) {
+    boolean resting = bytes == safeBytes || idleEpochSeconds < this.idleEpochSeconds;
     this.epochSeconds = epochSeconds;
-    safeBytes =
-        Math.max(LEAST_BYTES, (long) (epochSeconds * Math.max(bytesASecond, SAFE_BYTES_A_SECOND)));
+    this.idleEpochSeconds = idleEpochSeconds;
+    double safeBytesASecond = Math.max(bytesASecond, SAFE_BYTES_A_SECOND);
+    safeBytes = Math.max(LEAST_BYTES, (long) (idleEpochSeconds * safeBytesASecond));
     bytes = resting ? safeBytes : bytes;
   }
 

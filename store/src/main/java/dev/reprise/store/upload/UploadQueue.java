@@ -100,10 +100,17 @@ public final class UploadQueue implements AutoCloseable {
       return mostLogBytes;
     }
 
-    /** Says that an epoch is ending, and so that the one before it has committed. */
-    public void barrier() {
+    /** Says that the node has something for an epoch to commit. */
+    public void active(long epoch) {
       if (epochs != null) {
-        change(epochs::barrier);
+        change(() -> epochs.active(epoch));
+      }
+    }
+
+    /** Says that an epoch is ending, and so that the one before it has committed. */
+    public void barrier(long epoch) {
+      if (epochs != null) {
+        change(() -> epochs.barrier(epoch));
       }
     }
 

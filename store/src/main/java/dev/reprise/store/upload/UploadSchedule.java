@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -72,6 +73,9 @@ final class UploadSchedule {
   final class Epochs {
     private final double length;
     private double barrierAt = clock.getAsDouble();
+    private double committedAt = barrierAt;
+    private long activeEpoch;
+    private long endedEpoch;
     private boolean committing;
     private boolean foundLate;
 
@@ -103,8 +107,14 @@ final class UploadSchedule {
       bytesInEpoch += bytes;
     }
 
+    /** Says that the node has something for an epoch to commit. */
+    void active(long epoch) {
+      activeEpoch = Math.max(activeEpoch, epoch);
+    }
+
     /** Says that an epoch is ending, and so that the one before it has committed. */
-    void barrier() {
+    void barrier(long epoch) {
+      endedEpoch = epoch;
       committed();
       double now = clock.getAsDouble();
       bytesASecond = bytesInEpoch / Math.max(length, now - barrierAt);
@@ -118,7 +128,7 @@ final class UploadSchedule {
     void committed() {
       if (committing) {
         committing = false;
-        busyAt = clock.getAsDouble();
+        busyAt = committedAt = clock.getAsDouble();
         boolean quiet = paused && logs.running.isEmpty() && logEndedAt <= barrierAt;
         double took = busyAt - barrierAt;
         // Other nodes may pause an epoch later, so a slow commit needs a second opinion.
@@ -155,6 +165,17 @@ final class UploadSchedule {
       pipelines.remove(this);
       paused &= !pipelines.isEmpty();
       protectEpochs();
+    }
+
+    /** Whether it has gone an epoch with no records here. Such an epoch may have no barrier. */
+    private boolean isIdle() {
+      boolean quiet = !mayWaitForTheLink() && clock.getAsDouble() - committedAt > 2 * length;
+      return activeEpoch < endedEpoch || (activeEpoch == endedEpoch && quiet);
+    }
+
+    /** An epoch lasts until the one before it has committed. */
+    private double lasts() {
+      return Math.max(length, usualCommit);
     }
 
     /** Other nodes' state shares the link too, and is probably as slow as this one's has been. */
@@ -213,10 +234,23 @@ final class UploadSchedule {
     /** Of a log: the size of its present part, whether that has been sent, and what is left. */
     long part;
 
+    /** How many bytes of logs the node had sent before that part. */
+    final long sentBefore = logBytesSent;
+
+    /** When the oldest part then in the link was sent, and the bytes sent from then on. */
+    double aheadSince = startedAt;
+
+    long ahead;
+
     boolean sent;
     long unsent;
     boolean asked;
     boolean crossed;
+
+    /** When its receipt was asked for, and the bytes of logs that were in the link then. */
+    double askedAt;
+
+    long askedBehind;
   }
 
   private static final class Lane {
@@ -257,9 +291,18 @@ final class UploadSchedule {
   private final LogWindow window = new LogWindow();
   private boolean paused;
 
+  /** The pipelines whose commits logs give way to, and the shortest of their epochs. */
+  private List<Epochs> busy = List.of();
+
+  private double shortestBusyEpoch;
+
+  /** Whether the store has been seen to keep to a log's parts, as a directory does not. */
+  private boolean takesParts;
+
   /** Whether it was for the budget that a log last had to wait. */
   private boolean budgetSpent;
 
+  private long logBytesSent;
   private double lastCrossedWasSentAt = Double.NEGATIVE_INFINITY;
   private double logEndedAt = Double.NEGATIVE_INFINITY;
 
@@ -277,8 +320,8 @@ final class UploadSchedule {
 
   UploadSchedule(DoubleSupplier clock) {
     this.clock = clock;
-    budget.protect(Integer.MAX_VALUE, 0);
-    window.protect(Integer.MAX_VALUE, 0);
+    budget.protect(Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
+    window.protect(Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
   }
 
   Epochs open(double epochLength) {
@@ -290,16 +333,24 @@ final class UploadSchedule {
 
   /** Tasks that have left may run on other nodes, so the last terms stay when there are none. */
   private void protectEpochs() {
+    if (pipelines.isEmpty()) {
+      busy = List.of();
+      return;
+    }
     double bytesASecond = pipelines.stream().mapToDouble(it -> it.bytesASecond).sum();
-    pipelines.stream()
-        .mapToDouble(it -> it.length)
-        .min()
-        .ifPresent(shortest -> budget.protect(shortest, bytesASecond));
-    // An epoch lasts until the one before it has committed.
-    pipelines.stream()
-        .mapToDouble(it -> Math.max(it.length, it.usualCommit))
-        .min()
-        .ifPresent(shortest -> window.protect(shortest, bytesASecond));
+    // Those with the longest epochs count even when idle, so that some always do.
+    double longest = pipelines.stream().mapToDouble(it -> it.length).max().orElseThrow();
+    busy = pipelines.stream().filter(it -> !it.isIdle() || it.length == longest).toList();
+    double shortest = least(busy, it -> it.length);
+    // A pause for one that has turned idle would last until a longer epoch ends.
+    paused &= shortest <= shortestBusyEpoch || busy.size() == pipelines.size();
+    shortestBusyEpoch = shortest;
+    budget.protect(shortest, least(pipelines, it -> it.length), bytesASecond);
+    window.protect(least(busy, Epochs::lasts), least(pipelines, Epochs::lasts), bytesASecond);
+  }
+
+  private static double least(List<Epochs> pipelines, ToDoubleFunction<Epochs> seconds) {
+    return pipelines.stream().mapToDouble(seconds).min().orElseThrow();
   }
 
   /** Says that the node has made so much more of logs, which may be added much later. */
@@ -339,6 +390,7 @@ final class UploadSchedule {
 
   /** Says that a log has sent its part. If it has more, it waits for {@link Write#start}. */
   void sent(Write log, long unsent) {
+    takesParts = true;
     Flight flight = logs.running.getOrDefault(log, logs.hanging.get(log));
     if (flight != null) {
       flight.sent = true;
@@ -349,9 +401,11 @@ final class UploadSchedule {
     }
   }
 
-  private static void askForReceipt(Write log, Flight flight) {
+  private void askForReceipt(Write log, Flight flight) {
     if (flight.sent && !flight.asked) {
       flight.asked = true;
+      flight.askedAt = clock.getAsDouble();
+      flight.askedBehind = bytesInLink();
       log.askForReceipt();
     }
   }
@@ -362,6 +416,7 @@ final class UploadSchedule {
     if (flight == null || !flight.asked) {
       return;
     }
+    window.receiptTook(flight.askedBehind, clock.getAsDouble() - flight.askedAt);
     leftTheLink(flight);
     if (flight.unsent > 0) {
       logs.running.remove(log);
@@ -377,9 +432,10 @@ final class UploadSchedule {
       boolean risky = flight.part + bytesInLink() > window.safeBytes();
       double now = clock.getAsDouble();
       window.crossed(flight.part, flight.triedAt, now, logs.hasWaiting());
+      window.measured(flight.ahead + flight.part, now - flight.aheadSince);
       // One that a later part has overtaken was held up by the store, and not by the link.
       if (flight.sent && risky && flight.triedAt >= lastCrossedWasSentAt) {
-        pipelines.forEach(it -> it.sawCross(flight, now - flight.triedAt));
+        busy.forEach(it -> it.sawCross(flight, now - flight.triedAt));
       }
       lastCrossedWasSentAt = Math.max(lastCrossedWasSentAt, flight.triedAt);
     }
@@ -450,6 +506,7 @@ final class UploadSchedule {
 
   /** Starts and aborts writes. Call it after each change, and often while any write waits. */
   void advance() {
+    protectEpochs();
     giveWay();
     start(lane(CHECKPOINT));
     start(lane(OUTPUT));
@@ -479,7 +536,7 @@ final class UploadSchedule {
         epochs.foundLate = true;
         budget.halve();
       }
-      if (epochs.isOverdue() && logs.hasRunFor(epochs.grace(), now)) {
+      if (epochs.isOverdue() && logs.hasRunFor(epochs.grace(), now) && busy.contains(epochs)) {
         pause(logs.hasRunFor(epochs.patience(), now));
       }
     }
@@ -516,6 +573,12 @@ final class UploadSchedule {
   private void start(Lane lane, Write write, long part) {
     var flight = new Flight();
     flight.part = part;
+    if (lane == logs) {
+      Flight oldest = logsInLink().findFirst().orElse(flight);
+      flight.aheadSince = oldest.startedAt;
+      flight.ahead = logBytesSent - oldest.sentBefore;
+      logBytesSent += part;
+    }
     lane.running.put(write, flight);
     write.start(part);
   }
@@ -530,8 +593,13 @@ final class UploadSchedule {
         return;
       }
       long part = Math.min(logs.held.getOrDefault(log, log.bytes()), window.bytes());
-      if (bytesInLink() + part > window.bytes()) {
-        logs.running.forEach(UploadSchedule::askForReceipt);
+      long room = window.bytes() - bytesInLink();
+      // Only a log's first part is cut to fit, or it could be left with a sliver for each.
+      if (room > 0 && !begun && takesParts && window.isHeldByIdleEpochs()) {
+        part = Math.min(part, room);
+      }
+      if (part > room) {
+        logs.running.forEach(this::askForReceipt);
         return;
       }
       if (begun) {
@@ -544,7 +612,11 @@ final class UploadSchedule {
   }
 
   private long bytesInLink() {
-    return logs.running.values().stream().mapToLong(it -> it.crossed ? 0 : it.part).sum();
+    return logsInLink().mapToLong(it -> it.part).sum();
+  }
+
+  private Stream<Flight> logsInLink() {
+    return logs.running.values().stream().filter(it -> !it.crossed);
   }
 
   private boolean isStateLarge() {

@@ -53,6 +53,9 @@ final class SimulatedLink {
   double stateBytesASecond = 10_000;
   boolean idle;
 
+  /** Whether the neighbour commits epochs that have no records too, as with {@code --epoch}. */
+  boolean neighbourKeepsTime;
+
   // What has been seen since the last call of run.
   double longestWait;
   long mostLogBytesInFlight;
@@ -60,6 +63,7 @@ final class SimulatedLink {
   int logObjects;
   int aborts;
   int receipts;
+  double longestNeighboursWait;
 
   private final Random random = new Random(1);
   private final double epoch;
@@ -73,6 +77,17 @@ final class SimulatedLink {
   private boolean committing;
   private boolean stateWritten;
   private int awaited;
+  private long epochs;
+  private long neighboursEpochs;
+  private double neighboursEpoch;
+  private final List<UploadSchedule.Epochs> neighbours = new ArrayList<>();
+  private double neighboursBarrierAt;
+  private boolean neighbourCommits;
+
+  /** When the first record of its open epoch came, and that of the one that it is committing. */
+  private double openRecordAt = Double.POSITIVE_INFINITY;
+
+  private double committingRecordAt = Double.POSITIVE_INFINITY;
 
   private final class Node {
     final UploadSchedule schedule = new UploadSchedule(() -> now);
@@ -121,6 +136,9 @@ final class SimulatedLink {
     final long bytes;
     long sent;
     int tries;
+
+    /** If it is of the neighbour's commit, how many of those requests are left, with this one. */
+    int neighboursRequests;
 
     Transfer(Node node, Priority priority, long bytes) {
       this.node = node;
@@ -189,14 +207,54 @@ final class SimulatedLink {
   /** Gives each node another pipeline, which makes one commit of this length and then idles. */
   void addIdleNeighbour(double commitSeconds) {
     var neighbours = nodes.stream().map(node -> node.schedule.open(epoch)).toList();
-    neighbours.forEach(UploadSchedule.Epochs::barrier);
+    neighbours.forEach(it -> it.barrier(1));
     run(commitSeconds);
     neighbours.forEach(UploadSchedule.Epochs::committed);
   }
 
+  /** Gives each node another pipeline, which has one record, and then idles until it is woken. */
+  void addNeighbour(double neighboursEpoch) {
+    this.neighboursEpoch = neighboursEpoch;
+    nodes.forEach(node -> neighbours.add(node.schedule.open(neighboursEpoch)));
+    wakeNeighbour();
+  }
+
+  /** Gives it a record. Its commits are two small writes. */
+  void wakeNeighbour() {
+    openRecordAt = Math.min(openRecordAt, now);
+    neighbours.forEach(it -> it.active(neighboursEpochs + 1));
+  }
+
+  private void workForNeighbour() {
+    double recordAt = Math.min(openRecordAt, committingRecordAt);
+    longestNeighboursWait = Math.max(longestNeighboursWait, now - recordAt);
+    double since = neighbourKeepsTime ? neighboursBarrierAt : openRecordAt;
+    if (!neighbours.isEmpty() && !neighbourCommits && now >= since + neighboursEpoch) {
+      neighbourCommits = true;
+      neighboursBarrierAt = now;
+      committingRecordAt = openRecordAt;
+      openRecordAt = Double.POSITIVE_INFINITY;
+      neighboursEpochs++;
+      neighbours.forEach(it -> it.barrier(neighboursEpochs));
+      writeForNeighbour(2);
+    }
+  }
+
+  private void writeForNeighbour(int requests) {
+    if (requests == 0) {
+      neighbourCommits = false;
+      committingRecordAt = Double.POSITIVE_INFINITY;
+      neighbours.forEach(UploadSchedule.Epochs::committed);
+      return;
+    }
+    var write = new Transfer(nodes.getFirst(), CHECKPOINT, COMMIT_BYTES);
+    write.neighboursRequests = requests;
+    write.node.schedule.add(write);
+  }
+
   /** Gives each node another pipeline, whose tasks block at a barrier and never pass it. */
   void addBlockedNeighbour() {
-    nodes.forEach(node -> node.schedule.open(epoch).barrier());
+    nodes.forEach(node -> node.schedule.open(epoch).barrier(1));
   }
 
   /** Ends the tasks, as a node does before it stops. */
@@ -230,9 +288,10 @@ final class SimulatedLink {
   }
 
   void run(double seconds) {
-    longestWait = 0;
+    longestWait = longestNeighboursWait = 0;
     mostLogBytesInFlight = logBytesLanded = logObjects = aborts = receipts = 0;
     for (double end = now + seconds; now < end; now += STEP) {
+      workForNeighbour();
       if (!idle) {
         work();
       }
@@ -255,6 +314,7 @@ final class SimulatedLink {
   private void work() {
     longestWait = Math.max(longestWait, now - (committing ? epochBegan : barrierAt));
     for (Node node : nodes) {
+      node.epochs.active(epochs + 1);
       node.gathered += logBytesASecond * Math.pow(nextNodesShare, nodes.indexOf(node)) * STEP;
       long size = Math.min(node.schedule.mostLogBytes(), LARGEST_OBJECT_BYTES);
       while (node.gathered >= size) {
@@ -266,7 +326,8 @@ final class SimulatedLink {
       barrierAt = now;
       committing = true;
       stateWritten = false;
-      nodes.forEach(node -> node.epochs.barrier());
+      epochs++;
+      nodes.forEach(node -> node.epochs.barrier(epochs));
     }
     if (committing && !stateWritten && now >= barrierAt + barrierTime) {
       stateWritten = true;
@@ -337,6 +398,8 @@ final class SimulatedLink {
       transfer.node.unlanded -= transfer.bytes;
       logBytesLanded += transfer.bytes;
       logObjects++;
+    } else if (transfer.neighboursRequests > 0) {
+      writeForNeighbour(transfer.neighboursRequests - 1);
     } else if (--awaited > 0 && awaited <= commitRequests) {
       nodes.getFirst().schedule.add(new Transfer(nodes.getFirst(), CHECKPOINT, COMMIT_BYTES));
     } else if (awaited == 0) {

@@ -106,7 +106,7 @@ class UploadQueueTest {
     var _ = session.put(CHECKPOINT, "spill", ByteBuffer.allocate(large));
     var _ = session.put(COMPACTION, "merged", ByteBuffer.allocate(BLOCK));
     assertThat(queue.bytesUnderWay(large)).isEqualTo(large + BLOCK);
-    session.barrier();
+    session.barrier(1);
     var _ = session.put(COMPACTION, "later", ByteBuffer.allocate(BLOCK));
     assertThat(queue.bytesUnderWay(large)).isEqualTo(large + BLOCK);
     session.committed();
@@ -137,7 +137,7 @@ class UploadQueueTest {
     var tasks = queue.open(Duration.ofSeconds(epochSeconds));
     checkpoint(tasks, blocksOfOutput * BLOCK + 1, 0);
     pass(1000L * epochSeconds);
-    tasks.barrier();
+    tasks.barrier(1);
     tasks.committed();
 
     for (int i = 0; i < 20; i++) {
@@ -153,7 +153,7 @@ class UploadQueueTest {
 
   @Test
   void afterSlowAndLargeStateCapturesWaitForTheCommit() throws Exception {
-    session.barrier();
+    session.barrier(1);
     var _ = session.put(CHECKPOINT, "state", ByteBuffer.allocate(4 << 20));
     Write slow = writes.take();
     pass(1100);
@@ -169,7 +169,7 @@ class UploadQueueTest {
   void aLateCommitHalvesTheLogsInFlight() {
     session.close();
     var tasks = queue.open(Duration.ofSeconds(8));
-    tasks.barrier();
+    tasks.barrier(1);
     pass(4100);
 
     for (int i = 0; i < 20; i++) {
@@ -184,7 +184,7 @@ class UploadQueueTest {
   void aCaptureThatHasBegunGivesWayToALateCommitAndLandsLater() throws Exception {
     var log = session.put(CAPTURE, "log", ByteBuffer.allocate(2 * BLOCK));
     Write begun = writes.take();
-    session.barrier();
+    session.barrier(1);
     pass(1100);
 
     assertThat(begun.fate().get()).as("it was aborted").isPresent();
@@ -199,13 +199,13 @@ class UploadQueueTest {
 
   @Test
   void aCommitIsNotLateWhileItIsNoSlowerThanItsPipelinesQuickest() throws Exception {
-    session.barrier();
+    session.barrier(1);
     pass(2000);
     session.committed();
 
     var _ = queue.open().put(CAPTURE, "neighbour's log", ByteBuffer.allocate(2 * BLOCK));
     Write begun = writes.take();
-    session.barrier();
+    session.barrier(2);
     pass(2000);
     assertThatThrownBy(() -> begun.fate().get(500, TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);
@@ -294,7 +294,7 @@ class UploadQueueTest {
   void theNextAttemptInheritsNoPause() throws Exception {
     var _ = session.put(CAPTURE, "old", ByteBuffer.allocate(BLOCK));
     Write old = writes.take();
-    session.barrier();
+    session.barrier(1);
     pass(1100);
     session.logged(BLOCK);
     session.close();

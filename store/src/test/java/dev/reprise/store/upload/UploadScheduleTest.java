@@ -201,17 +201,22 @@ class UploadScheduleTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {0.4, 0.8})
-  void aNeighboursOldCommitDoesNotKeepSlowAnswersFromBeingLearnt(double answerTime) {
+  @CsvSource({"0.4, NaN", "0.4, 0.1", "0.8, 0.1"})
+  void aNeighboursOldCommitDoesNotKeepSlowAnswersFromBeingLearnt(
+      double answerTime, double readTime) {
+    assertThat(logsBehindBesideAnOldCommit(answerTime, readTime)).isLessThan(2 * EPOCH);
+  }
+
+  private static double logsBehindBesideAnOldCommit(double answerTime, double readTime) {
     var link = link(1, 750_000, 0.004);
-    link.readTime = 0.1;
+    link.readTime = readTime;
     link.addIdleNeighbour(0.05);
     link.run(10);
 
     link.answerTime = answerTime;
     link.run(40);
 
-    assertThat(link.logsBehind()).isLessThan(2 * EPOCH);
+    return link.logsBehind();
   }
 
   @ParameterizedTest
@@ -271,17 +276,36 @@ class UploadScheduleTest {
     KnownBug.breaks(() -> assertThat(link.logsBehind()).isLessThan(2 * EPOCH));
   }
 
+  /** And in these two. */
+  @Test
+  void theyAlsoDoBesideANeighboursOldCommit() {
+    double behind = logsBehindBesideAnOldCommit(0.8, 0.8);
+
+    KnownBug.breaks(() -> assertThat(behind).isLessThan(2 * EPOCH));
+  }
+
+  @Test
+  void theyAlsoDoIfCommitsWaitBehindAnotherSlowWrite() {
+    double behind = logsBehindIfCommitsWait(1.1);
+
+    KnownBug.breaks(() -> assertThat(behind).isLessThan(2 * EPOCH));
+  }
+
   @Test
   void commitsThatWaitBehindAnotherSlowWriteAreNotLate() {
+    assertThat(logsBehindIfCommitsWait(0.1)).isLessThan(2 * EPOCH);
+  }
+
+  private static double logsBehindIfCommitsWait(double readTime) {
     var link = link(1, 750_000, 1.1);
-    link.readTime = 0.1;
+    link.readTime = readTime;
 
     for (int turn = 0; turn < 8; turn++) {
       link.barrierTime = turn % 2 * 1.1;
       link.run(5);
     }
 
-    assertThat(link.logsBehind()).isLessThan(2 * EPOCH);
+    return link.logsBehind();
   }
 
   @ParameterizedTest
