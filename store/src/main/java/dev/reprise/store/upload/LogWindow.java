@@ -6,8 +6,8 @@ package dev.reprise.store.upload;
  * what the narrowest link that is allowed for carries in well under two epochs, however short those
  * are.
  *
- * <p>An idle pipeline has no record to delay, so its epochs are held against the link as it was last
- * seen, and not against the narrowest. Not thread-safe.
+ * <p>An idle pipeline has no record to delay, so its epochs are held against the link as it was
+ * last seen, and not against the narrowest. Not thread-safe.
  */
 final class LogWindow {
   private static final double NARROWEST_BYTES_A_SECOND = 200_000;
