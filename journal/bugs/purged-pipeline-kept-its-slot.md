@@ -8,7 +8,7 @@
 
 **Fix.** Before the last state goes, `purge --all` has a node drop the slot (`InputRelease`). A name is no proof that a slot is still the pipeline's, so it stays if another pipeline in the store has it, if it is in use, or if it lies beyond the last cursor, as one that was made again does. The command then prints how to drop it.
 
-**Still open.** State that expires by itself leaves the slot. The proof needs the last cursor, which goes with the state, so the leader would have to free its inputs before it collects that. Dropping by name was rejected, since it could take the slot of another program whose user had followed `cancel`'s advice. The case now shows this.
+**What was not chosen.** Dropping by name, since it could take the slot of another program whose user had followed `cancel`'s advice. State that expires by itself [was mended later](expired-pipeline-kept-its-slot.md).
 
 **Test.** `PostgresIT.aPurgeDropsASlotThatNobodyElseHasMadeOrNeeds`.
 

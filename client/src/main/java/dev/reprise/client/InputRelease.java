@@ -16,7 +16,7 @@ import java.util.Optional;
  * Frees what an ended pipeline's inputs hold on their servers, just before its last state goes. It
  * refuses with what is left.
  */
-record InputRelease(String pipeline) implements FamilyCall {
+public record InputRelease(String pipeline) implements FamilyCall {
   @Override
   public int firstLevel() {
     return 8;
@@ -35,7 +35,15 @@ record InputRelease(String pipeline) implements FamilyCall {
 
   @Override
   public long run(Store store, MarkSurvey.Reader marks) throws IOException {
-    History history = new Manifest(store, pipeline).read();
+    List<String> left = free(store, new Manifest(store, pipeline).read());
+    if (!left.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", left));
+    }
+    return 0;
+  }
+
+  /** Runs on a node, and returns a line for each thing that is left. */
+  public List<String> free(Store store, History history) throws IOException {
     var connectors = new Connectors(pipeline);
     List<String> left = new ArrayList<>();
     for (var input : history.version().submission().inputs().entrySet()) {
@@ -44,17 +52,15 @@ record InputRelease(String pipeline) implements FamilyCall {
         left.add("input '%s': %s".formatted(input.getKey(), held.get()));
       }
     }
-    if (!left.isEmpty()) {
-      throw new IllegalArgumentException(String.join("\n", left));
-    }
-    return 0;
+    return left;
   }
 
   private boolean isFreed(Store store, History history, String input, String url) {
     try {
       for (History other : Manifest.everyPipeline(store)) {
         Submission its = other.version().submission();
-        if (!its.name().equals(pipeline)) {
+        boolean spent = other.ended() && other.snapshots().isEmpty();
+        if (!its.name().equals(pipeline) && !spent) {
           InputHandover.checkSharing(its, pipeline, Map.of(input, url));
         }
       }

@@ -79,6 +79,9 @@ public interface Environment {
   /** Blocks to open the cursor writer of an input that is not a folder. */
   CursorWriter cursorWriter(Submission submission, String input) throws IOException;
 
+  /** Blocks to free what an ended pipeline's inputs hold on their servers, where it can. */
+  default void releaseInputs(History history) {}
+
   /** Runs {@code work} on a thread of its own, then one of the callbacks. */
   <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed);
 

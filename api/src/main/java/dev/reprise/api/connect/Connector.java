@@ -78,7 +78,7 @@ public interface Connector {
 
   /**
    * Frees what an input has {@linkplain #leftBehind left behind}, if its last cursors show that it
-   * is still its own. Its pipeline is being deleted, and no other in the store shares the input.
+   * is still its own. Its pipeline's last state is being deleted, and no other in the store needs the input.
    * Returns whether nothing is left.
    */
   default boolean release(Address input, Map<String, Source.Cursor> cursors) throws IOException {

@@ -250,6 +250,18 @@ final class Sweeper {
             >= history.version().submission().retention().millis();
   }
 
+  /**
+   * Whether the next sweep takes the last state, and with it the cursors that show whose the inputs
+   * are. A pipeline that was restored may be a copy, whose original has a fork that needs them.
+   */
+  private boolean releasesInputs(History history) {
+    return history.ended()
+        && history.pedigree().restores().isEmpty()
+        && !collected.contains(history.lastEpoch())
+        && Collector.released(history, guard.agingMillis(history)).stream()
+            .anyMatch(it -> it.number() == history.lastEpoch());
+  }
+
   private void sweep(History history, Set<Long> forfeited) {
     Store store = context.env.store();
     var collector =
@@ -259,6 +271,7 @@ final class Sweeper {
     var eraser = new PackEraser(store, manifest, history, guard.agingMillis(history));
     var watches = new AtomicBoolean(watchesRewrites && history.lastEviction() > 0);
     boolean scrubs = trimmed < history.lastEviction();
+    boolean releases = releasesInputs(history);
     Set<Long> done = collected;
     Set<String> unusedJars = new TreeSet<>(jars);
     history.versions().forEach(version -> unusedJars.remove(version.submission().code().name()));
@@ -266,6 +279,9 @@ final class Sweeper {
         sweeps,
         () -> {
           manifest.checkHolds(history);
+          if (releases) {
+            context.env.releaseInputs(history);
+          }
           for (String jar : unusedJars) {
             store.delete(jar);
           }

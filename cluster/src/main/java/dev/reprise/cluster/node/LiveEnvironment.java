@@ -2,6 +2,7 @@ package dev.reprise.cluster.node;
 
 import dev.reprise.api.connect.CursorWriter;
 import dev.reprise.client.FamilyCall;
+import dev.reprise.client.InputRelease;
 import dev.reprise.client.ReadNote;
 import dev.reprise.client.StoreCall;
 import dev.reprise.client.TableCall;
@@ -369,6 +370,18 @@ final class LiveEnvironment implements Environment, Transport.Listener {
   @Override
   public CursorWriter cursorWriter(Submission submission, String input) throws IOException {
     return endpoints.cursorWriter(submission, input);
+  }
+
+  @Override
+  public void releaseInputs(History history) {
+    String name = history.version().submission().name();
+    try {
+      for (String left : new InputRelease(name).free(store, history)) {
+        LOG.warn("The state of {} is expiring, and this is left of its {}", name, left);
+      }
+    } catch (IOException | RuntimeException e) { // No connector may keep the state from going.
+      LOG.warn("The inputs of {} were not freed: {}", name, e.toString());
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -204,6 +205,30 @@ class PostgresIT {
       sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots" + ofSlot(name));
     }
     rig.client.cancel("heir");
+  }
+
+  /** A hold keeps the parent's state until its fork has begun. */
+  @Test
+  void aSlotGoesWithTheLastStateThatCouldCarryOnFromIt() throws Exception {
+    makeWithCopy("aged");
+    Path script = copying("aged", "id INT", "id");
+    reprise("submit", script, "--name=aged", "--epoch=300ms", "--retention=4s");
+    Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+    rig.client.hold("aged", Instant.EPOCH, tomorrow, tomorrow);
+    sql("INSERT INTO aged VALUES (1)");
+    awaitRows("TABLE aged_copy", "1|1");
+    rig.client.cancel("aged");
+    reprise("fork", "aged", "younger");
+    rig.client.stop("younger");
+    String active = "SELECT active::text FROM pg_replication_slots" + ofSlot("aged");
+    awaitRows(active, "false");
+
+    rig.client.hold("aged", Instant.EPOCH, tomorrow, Instant.EPOCH);
+    Rig.eventually(() -> new Manifest(rig.cluster.store(), "aged").read().snapshots().isEmpty());
+    assertThat(sql(active)).as("the fork still needs it").containsExactly("false");
+
+    rig.client.cancel("younger");
+    awaitRows(active);
   }
 
   private static String ofSlot(String pipeline) {

@@ -35,7 +35,7 @@ public final class PostgresCdcConnector implements Connector {
   public Optional<String> leftBehind(Address input) {
     var slot = ReplicationSlot.of(input);
     return Optional.of(
-        "its replication slot keeps the server's log for ever, and can fill its disk. Unless a fork is to carry on from it, drop it: SELECT pg_drop_replication_slot('%s');"
+        "its replication slot keeps the server's log, and can fill its disk. Unless a fork is to carry on from it, drop it: SELECT pg_drop_replication_slot('%s');"
                 .formatted(slot.name())
             // A publication of another name than the slot's was made for someone else.
             + (slot.publication().equals(slot.name())
