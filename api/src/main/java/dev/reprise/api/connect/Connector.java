@@ -78,8 +78,8 @@ public interface Connector {
 
   /**
    * Frees what an input has {@linkplain #leftBehind left behind}, if its last cursors show that it
-   * is still its own. Its pipeline's last state is being deleted, and no other in the store needs the input.
-   * Returns whether nothing is left.
+   * is still its own. Its pipeline's last state is being deleted, and no other in the store needs
+   * the input. Returns whether nothing is left.
    */
   default boolean release(Address input, Map<String, Source.Cursor> cursors) throws IOException {
     return false;
