@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import dev.reprise.host.SpareCarriers;
 import dev.reprise.cli.incident.AuditCommand;
 import dev.reprise.cli.incident.CapturesCommand;
 import dev.reprise.cli.incident.FetchCommand;
@@ -129,6 +130,7 @@ public final class Reprise {
 
   public static void main(String[] args) {
     Terminal.claimStandardOutput();
+    SpareCarriers.provide();
     System.exit(run(args));
   }
 

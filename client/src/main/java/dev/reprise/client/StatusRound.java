@@ -1,5 +1,6 @@
 package dev.reprise.client;
 
+import java.io.InterruptedIOException;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
@@ -9,7 +10,6 @@ import dev.reprise.store.Parallel;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 
 /**
  * Asks each pipeline's leader for its status. If one has been replaced, it asks the controller
@@ -32,7 +32,7 @@ final class StatusRound {
   }
 
   List<PipelineStatus> all() throws IOException {
-    List<String> names = List.copyOf(new TreeSet<>(known.leaders().keySet()));
+    List<String> names = known.pipelines();
     return Parallel.map(Thread.ofPlatform().daemon()::start, names, this::statusOf).stream()
         .flatMap(Optional::stream)
         .toList();
@@ -41,7 +41,15 @@ final class StatusRound {
   private Optional<PipelineStatus> statusOf(String name) throws IOException {
     Reply.Cluster seen = known;
     Member first = seen.leaders().getOrDefault(name, seen.controller());
-    Reply reply = asker.ask(new Request.Status(name), first);
+    Reply reply;
+    try {
+      reply = asker.ask(new Request.Status(name), first);
+    } catch (IOException e) {
+      if (seen.leaders().containsKey(name) || e instanceof NoCluster || e instanceof InterruptedIOException) {
+        throw e;
+      }
+      reply = new Reply.Refused("it waits for a leader: " + e.getMessage());
+    }
     if (reply instanceof Reply.Done(PipelineStatus status)) {
       // The controller answers for a pipeline that rests, in the name of its last leader.
       if (!status.leader().equals(first.address()) && !seen.resting().contains(name)) {

@@ -2,6 +2,7 @@ package dev.reprise.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
@@ -22,7 +23,29 @@ class StatusRoundTest {
       leaders.put("p" + i, leader);
     }
     return new Reply.Cluster(
-        HEIR, List.of(leader), leaders, Map.of(), List.of(), Map.of(), List.of(), 8, Map.of());
+        HEIR, List.of(leader), leaders, Map.of(), List.of(), Map.of(), List.of(), 8, Map.of(), null);
+  }
+
+  @Test
+  void pipelinesThatWaitForALeaderAreListedWhetherOrNotOneComes() throws Exception {
+    var cluster =
+        new Reply.Cluster(
+            HEIR, List.of(HEIR), Map.of("b", HEIR), Map.of(), List.of(), Map.of(), List.of(), 8, Map.of(), List.of("a", "c"));
+
+    List<PipelineStatus> all =
+        new StatusRound(
+                () -> cluster,
+                (request, first) -> {
+                  String name = ((Request.Status) request).pipeline();
+                  if (name.equals("c")) {
+                    throw new IOException("gave up");
+                  }
+                  return new Reply.Done(PipelineStatus.broken(name, first.address(), ""));
+                })
+            .all();
+
+    assertThat(all).extracting(PipelineStatus::name).containsExactly("a", "b", "c");
+    assertThat(all.getLast().problem()).startsWith("it waits for a leader");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.reprise.protocol;
 
+import java.util.TreeSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,7 +12,7 @@ public sealed interface Reply {
   /**
    * The controller's view.
    *
-   * @param leaders each name in use, and its leader. Asking one for its status may yet give {@link
+   * @param leaders each name that has a leader, and that node. Asking one for its status may yet give {@link
    *     Unknown}
    * @param loads what each node carries for each of its cores, by id
    * @param draining the ids of the nodes that take no work
@@ -19,6 +20,7 @@ public sealed interface Reply {
    * @param resting the ended pipelines that need no leader, for which the controller answers
    * @param level the cluster's feature level
    * @param newestLevels the highest that each node supports, by id
+   * @param vacant the names in use that wait for a leader; null in 0.7.0 and earlier
    */
   record Cluster(
       Member controller,
@@ -29,8 +31,16 @@ public sealed interface Reply {
       Map<String, String> sick,
       List<String> resting,
       int level,
-      Map<String, Integer> newestLevels)
+      Map<String, Integer> newestLevels,
+      @Nullable List<String> vacant)
       implements Reply {
+    /** Each name in use, in order. */
+    public List<String> pipelines() {
+      var names = new TreeSet<>(leaders.keySet());
+      names.addAll(vacant == null ? List.of() : vacant);
+      return List.copyOf(names);
+    }
+
     public Cluster withOnly(Predicate<String> pipelines) {
       Map<String, Member> some = new TreeMap<>(leaders);
       some.keySet().removeIf(pipelines.negate());
@@ -43,7 +53,8 @@ public sealed interface Reply {
           sick,
           resting.stream().filter(pipelines).toList(),
           level,
-          newestLevels);
+          newestLevels,
+          vacant == null ? null : vacant.stream().filter(pipelines).toList());
     }
   }
 

@@ -202,7 +202,8 @@ final class Controller {
         sick,
         List.copyOf(resting.keySet()),
         level,
-        newestLevels);
+        newestLevels,
+        List.copyOf(vacant));
   }
 
   /** Why the cluster can't go to that feature level, or null. */

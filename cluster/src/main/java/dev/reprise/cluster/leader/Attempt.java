@@ -83,6 +83,9 @@ final class Attempt {
   /** How long a stop or a rescale waits for an epoch to commit, before it rolls that back. */
   private static final long STOP_MILLIS = 30_000;
 
+  /** An epoch whose tasks have handled fewer events than this has staged and logged little. */
+  private static final long FEW_EVENTS = 100_000;
+
   private final Context context;
   private final long number;
   private final Version version;
@@ -139,6 +142,7 @@ final class Attempt {
   private long lastCommitMillis = -1;
   private long openedAtWall;
   private long closedStartWall;
+  private long eventsAtOpening;
 
   /** Whether the tasks are to wait at the next barrier until its epoch has committed. */
   boolean barrierHolds;
@@ -236,6 +240,15 @@ final class Attempt {
 
   List<OperatorGauge> gauges() {
     return crew.gauges();
+  }
+
+  /** Whether its open epoch is known to be small. A task that moves may count afresh. */
+  boolean hasDoneLittle() {
+    return !mover.isMoving() && !gauges().isEmpty() && Math.abs(events() - eventsAtOpening) < FEW_EVENTS;
+  }
+
+  private long events() {
+    return gauges().stream().mapToLong(OperatorGauge::events).sum();
   }
 
   Capacity.@Nullable Disk fullestDisk() {
@@ -627,6 +640,7 @@ final class Attempt {
 
   private void openNextEpoch() {
     openedAtWall = context.env.wallMillis();
+    eventsAtOpening = events();
     weighedAt = context.now();
     timer.epochOpened();
     steer();

@@ -127,6 +127,11 @@ final class MovePolicy {
     return context.placement.leaderLeaves(pipeline, context.now());
   }
 
+  /** Whether a drain, an upgrade or a rescale waits for the attempt's next barrier. */
+  boolean isPressing() {
+    return leaderLeaves() || (reason != null && reason.haste != Haste.LEISURELY);
+  }
+
   /** Whether any node may have its tasks. */
   boolean hasNodes(History history) {
     return seater.anyFit(history);

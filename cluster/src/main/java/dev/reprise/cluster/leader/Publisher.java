@@ -2,6 +2,7 @@ package dev.reprise.cluster.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BooleanSupplier;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.leader.OutputSinks.Target;
 import dev.reprise.connect.Connectors;
@@ -45,6 +46,9 @@ final class Publisher {
 
   /** A full backlog that does not move for this long stops the tasks, which go on staging. */
   private static final long STALL_MILLIS = 30_000;
+
+  /** Or for this long, if they have little to do. */
+  private static final long LIGHT_STALL_MILLIS = 10 * 60_000;
 
   /** A call to a sink that takes longer counts as hung, and no request waits for it. */
   private static final long HUNG_MILLIS = 120_000;
@@ -215,8 +219,12 @@ final class Publisher {
     return false;
   }
 
-  boolean stalled(History history) {
-    return context.now() - movedAt > STALL_MILLIS && backlogFull(history);
+  /** {@code light} says that the open epoch is small, and that nothing else waits for its end. */
+  boolean stalled(History history, BooleanSupplier light) {
+    long millis = context.now() - movedAt;
+    return millis > STALL_MILLIS
+        && backlogFull(history)
+        && (millis > LIGHT_STALL_MILLIS || context.storeFull() || !light.getAsBoolean());
   }
 
   /** Whether it fails, or has been on one epoch for too long for anyone to wait. */

@@ -3,6 +3,7 @@ package dev.reprise.cluster.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.reprise.host.SpareCarriers;
 import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Padding;
@@ -157,6 +158,7 @@ public final class Node implements AutoCloseable {
 
   private synchronized Member open(Options options, Service service, Sampling sampling)
       throws IOException {
+    SpareCarriers.provide();
     String host = advertisedHost(options);
     Path dir = Files.createDirectories(options.dir());
     Worker.Limits limits = NodeBudget.of(options);

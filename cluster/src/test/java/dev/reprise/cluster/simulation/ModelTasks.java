@@ -338,7 +338,7 @@ final class ModelTasks implements NodeShare {
             new OperatorGauge(
                 task.operator().name(),
                 1,
-                0,
+                node.world.events,
                 0,
                 load,
                 0,

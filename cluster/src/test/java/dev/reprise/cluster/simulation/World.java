@@ -105,6 +105,9 @@ final class World {
   /** Whether it is a source that throws, at a line that no commit reaches. */
   boolean crashesAtABadLine;
 
+  /** How many events each task with a gauge says that it has handled. */
+  long events;
+
   /** The cores that each source task of a pipeline keeps busy. Other pipelines have no gauges. */
   final Map<String, Double> loads = new TreeMap<>();
 

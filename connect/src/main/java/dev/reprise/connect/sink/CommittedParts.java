@@ -2,6 +2,7 @@ package dev.reprise.connect.sink;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.store.manifest.Manifest;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Amendment;
@@ -136,8 +137,15 @@ public record CommittedParts(
         receipt.commits());
   }
 
-  /** As {@link Sink.Commits}. A leader that has been replaced may be refused here too. */
-  void checkOwn(long found, @Nullable Instant committed) throws ForeignEpoch {
+  /**
+   * As {@link Sink.Commits}. An epoch that another leader has committed since these were made is
+   * refused too, but not as a sign of a restore.
+   */
+  Sink.Commits ownCommits(Store store) {
+    return (found, committed) -> checkOwn(store, found, committed);
+  }
+
+  private void checkOwn(Store store, long found, @Nullable Instant committed) throws IOException {
     Long own = commits.get(found);
     boolean foreign;
     if (own != null && committed != null) {
@@ -145,8 +153,36 @@ public record CommittedParts(
     } else {
       foreign = found < epoch ? found > lastGiven : own == null;
     }
+    if (foreign && own == null && found > epoch) {
+      History now = newest(store);
+      boolean sameTime =
+          committed == null
+              || now.epoch(found).stream()
+                  .allMatch(it -> it.commitMillis() == committed.toEpochMilli());
+      if (now.lastEpoch() >= found && sameTime) {
+        throw overtaken(found);
+      }
+    }
     if (foreign) {
       throw ForeignEpoch.found(to, found);
     }
+  }
+
+  /** Why a sink may not pass over these parts, though no note says that it was given them. */
+  IOException skipped(Store store) throws IOException {
+    // The notes are collected once the epoch is out.
+    return newest(store).published(to.output()) >= epoch
+        ? overtaken(epoch)
+        : ForeignEpoch.skipped(to, epoch);
+  }
+
+  private History newest(Store store) throws IOException {
+    return new Manifest(store, to.pipeline(), Runnable::run).read();
+  }
+
+  private IOException overtaken(long number) {
+    return new IOException(
+        "another leader has meanwhile given epoch %d to the output '%s'"
+            .formatted(number, to.output()));
   }
 }

@@ -226,7 +226,7 @@ public final class ConnectorSink implements PartSink {
     CommittedParts first = epochs.getFirst();
     BatchSink.PublishedEpoch last = sink.lastPublished(first.publisher());
     if (last != null) {
-      first.checkOwn(last.epoch(), last.committed());
+      first.ownCommits(here.store).check(last.epoch(), last.committed());
     }
     LossCheck.refuseIfBehind(first, last == null ? 0 : last.epoch());
     List<CommittedParts> lacking = new ArrayList<>();

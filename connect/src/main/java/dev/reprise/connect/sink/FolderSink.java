@@ -98,7 +98,7 @@ public final class FolderSink implements PartSink {
       claimed().checkHas(output.earlier().of(to.output()).epochAt(to.url()));
       upToDate = true;
     }
-    claimed().publish(commit, files, output::checkOwn, makers, threads);
+    claimed().publish(commit, files, output.ownCommits(here.store)::check, makers, threads);
     tidyingMillis = makers.shownAt == null ? 0 : here.millis.getAsLong() - makers.shownAt;
   }
 

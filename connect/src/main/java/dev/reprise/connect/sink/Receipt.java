@@ -36,7 +36,7 @@ final class Receipt {
       @Override
       public void check(long found, @Nullable Instant committed) throws IOException {
         identify();
-        given.checkOwn(found, committed);
+        given.ownCommits(store).check(found, committed);
         if (found >= given.epoch() && committed != null) {
           hasEpoch = true;
         }
@@ -67,7 +67,7 @@ final class Receipt {
       if (group.stream().anyMatch(part -> part.records() > 0)
           && !read.contains(group.getFirst().name())
           && !new GivenNote(store, given.to(), group.getFirst()).exists()) {
-        throw ForeignEpoch.skipped(given.to(), given.epoch());
+        throw given.skipped(store);
       }
     }
   }
