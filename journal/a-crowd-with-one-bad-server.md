@@ -22,4 +22,5 @@ Not reading the keys at all was our first idea. It would have made a node read t
 **What is still open.**
 
 - Server 2 holds the cluster's secret and the controller's address. While it is away, `status` names it but can't reach the cluster. A copy of both on another server would mend that, but a backup or a new secret would have to keep the copy right, and we did not build it. Keeping the secret on the operator's machine would be a leak.
-- The seven restarts are of pipelines whose only output was on that server, and lacked eight epochs. Such a pipeline ends its attempt after 30 s, so that it stages no more, and starts again once the output works. That costs a rollback, but no request while the server is bad.
+
+**The seven restarts** were of pipelines whose only output was on that server. They have been [mended](bugs/light-pipeline-restarts-for-an-absent-output.md). One more run on server 2 then had no restart, verdict, gap or wrong output, and the last commit came 8.7 s after the end. It still failed, as `status` [gave no list](bugs/status-needs-the-server-of-the-secret.md) in 6 of 27 calls, and took up to 80 s.

@@ -35,7 +35,7 @@ The first run's store was too small, so we ran it again. Of its audits, half ran
 - **The first run's restart** was of an idle pipeline, on a node that had lost half of its time to its host. [That is mended](bugs/slow-machine-sets-the-pace.md#an-idle-pipeline-restarted-for-a-starved-node).
 - **The second's two** were of pipelines that had started five seconds before. Their node was fetching 70 MB a second, the tunnel and the host took its cores, and its tasks got 4% of their time. It was found sick, though the work was its own. **That is not mended.**
 - The controller ordered about 150 and 180 moves, mostly of small pipelines, to nodes with under half of the mean load. None cost a restart. Few can have gained anything, since the median worker was under half busy.
-- Three background samples of a first epoch ended with code 1. The same samples passed by hand, and we found no cause.
+- Three background samples of a first epoch ended with code 1. The same samples passed by hand, and we found no cause. Two more, in the independent push, came in the second that every server lost power. A node now logs what a sample threw.
 
 ## 4,000 pipelines on 240 nodes
 
@@ -62,7 +62,7 @@ All 31M lines of all 4,000 pipelines were right, and the last two captures of 11
 
 A tester, a model, made one run of ten minutes, with 4 GB of state and up to 24M events a second. Its faults overlapped: power losses, one-way cuts, drains while a server was paused, a split in half, the loss of every worker with only six coming back at first, and the loss of every server.
 
-**All 73.5M lines of the 400 pipelines were right.** Of 60 audits, 58 were identical and two ran out of time. All pipelines ran 41 s after the last fault, with 20 gaps. The store's unsynced writes were not dropped. Three things broke, and none is mended:
+**All 73.5M lines of the 400 pipelines were right.** Of 60 audits, 58 were identical and two ran out of time. All pipelines ran 41 s after the last fault, with 20 gaps. The store's unsynced writes were not dropped. Three things broke. The [hang](bugs/node-hangs-as-its-leaders-load-classes.md), the [false alarm](bugs/change-of-leader-advises-a-restore.md) and the [missing pipeline](bugs/status-leaves-out-a-pipeline-with-no-leader.md) have since been mended. These were our first guesses:
 
 - **The controller's node hung for good,** as 54 nodes joined the six. About 176 leaders were loading, and each asked 32 servers on virtual threads of the JDK's own scheduler. Both its carriers were pinned in loading one class, and the lock's next holder had no carrier. That is [an earlier bug's](bugs/node-deadlocks-loading-classes.md) mechanism, whose fix relieves only the tasks' carriers. It did not repeat on four clusters of 14 nodes. Platform threads for those calls, or opening every server's client as a node starts, may mend it.
 - **Fifteen pipelines reported an epoch that their store had not committed,** and advised a restore that would have repeated output. It cleared by itself. A replaced leader that sees its successor's epoch is the likeliest cause, in `CommittedParts.checkOwn`.

@@ -2,6 +2,9 @@ package dev.reprise.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.host.Thrown;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cluster.node.NodeFolder;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 record SampleProcess(String store, Path dir) implements BackgroundAudit.Runner {
   private static final Duration LONGEST = Duration.ofMinutes(1);
   private static final Duration POLL = Duration.ofMillis(250);
+  private static final String THREW = ", as it threw ";
   private static final List<String> JVM =
       List.of(
           "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1");
@@ -50,7 +54,11 @@ record SampleProcess(String store, Path dir) implements BackgroundAudit.Runner {
         }
       }
       if (process.exitValue() != 0) {
-        throw new IOException("its process exited with " + process.exitValue());
+        String why =
+            Files.readAllLines(results).stream()
+                .filter(line -> line.startsWith(THREW))
+                .collect(Collectors.joining());
+        throw new IOException("its process exited with " + process.exitValue() + why);
       }
       List<Sampled> samples = new ArrayList<>();
       for (String line : Files.readAllLines(results)) {
@@ -68,6 +76,11 @@ record SampleProcess(String store, Path dir) implements BackgroundAudit.Runner {
     try (Store store = SideProcess.begin()) {
       Sampler.sample(
           store, args[0], Long.parseLong(args[1]), it -> Terminal.print(Terminal.json(it)));
+    } catch (Throwable e) {
+      // Its standard error is discarded, since the pipeline's code may print records there.
+      String where = Stream.of(e.getStackTrace()).limit(1).map(it -> " at " + it).collect(Collectors.joining());
+      Terminal.print(THREW + Thrown.withoutRecords(e) + where);
+      throw e;
     }
     System.exit(Exit.OK); // The pipeline's code may have left threads.
   }

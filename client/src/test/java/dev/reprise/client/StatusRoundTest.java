@@ -1,7 +1,9 @@
 package dev.reprise.client;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.fixtures.KnownBug;
 import java.io.IOException;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
@@ -46,6 +48,22 @@ class StatusRoundTest {
 
     assertThat(all).extracting(PipelineStatus::name).containsExactly("a", "b", "c");
     assertThat(all.getLast().problem()).startsWith("it waits for a leader");
+  }
+
+  @Test
+  void oneLeaderThatNeverAnswersCostsTheWholeList() throws Exception {
+    var round =
+        new StatusRound(
+            () -> ledBy(HEIR),
+            (request, first) -> {
+              String name = ((Request.Status) request).pipeline();
+              if (name.equals("p7")) {
+                throw new IOException("gave up");
+              }
+              return new Reply.Done(PipelineStatus.broken(name, first.address(), ""));
+            });
+
+    KnownBug.breaks(() -> assertThatCode(round::all).doesNotThrowAnyException());
   }
 
   @Test
