@@ -1,6 +1,5 @@
 package dev.reprise.cli;
 
-import dev.reprise.host.SpareCarriers;
 import dev.reprise.cli.incident.AuditCommand;
 import dev.reprise.cli.incident.CapturesCommand;
 import dev.reprise.cli.incident.FetchCommand;
@@ -38,6 +37,7 @@ import dev.reprise.cli.sql.SqlCommand;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cli.terminal.Units;
+import dev.reprise.host.SpareCarriers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.TimeParser;
 import dev.reprise.store.NotPermitted;

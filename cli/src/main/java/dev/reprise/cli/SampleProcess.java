@@ -2,12 +2,10 @@ package dev.reprise.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.host.Thrown;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cluster.node.NodeFolder;
+import dev.reprise.host.Thrown;
 import dev.reprise.incident.audit.Sampler;
 import dev.reprise.incident.audit.Sampler.Sampled;
 import dev.reprise.store.FileTrees;
@@ -20,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a sample in a {@link SideProcess}. */
@@ -78,7 +78,11 @@ record SampleProcess(String store, Path dir) implements BackgroundAudit.Runner {
           store, args[0], Long.parseLong(args[1]), it -> Terminal.print(Terminal.json(it)));
     } catch (Throwable e) {
       // Its standard error is discarded, since the pipeline's code may print records there.
-      String where = Stream.of(e.getStackTrace()).limit(1).map(it -> " at " + it).collect(Collectors.joining());
+      String where =
+          Stream.of(e.getStackTrace())
+              .limit(1)
+              .map(it -> " at " + it)
+              .collect(Collectors.joining());
       Terminal.print(THREW + Thrown.withoutRecords(e) + where);
       throw e;
     }

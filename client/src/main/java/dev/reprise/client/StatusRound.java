@@ -1,6 +1,5 @@
 package dev.reprise.client;
 
-import java.io.InterruptedIOException;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
@@ -8,6 +7,7 @@ import dev.reprise.protocol.Request;
 import dev.reprise.store.Outages;
 import dev.reprise.store.Parallel;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Optional;
 
@@ -45,7 +45,9 @@ final class StatusRound {
     try {
       reply = asker.ask(new Request.Status(name), first);
     } catch (IOException e) {
-      if (seen.leaders().containsKey(name) || e instanceof NoCluster || e instanceof InterruptedIOException) {
+      if (seen.leaders().containsKey(name)
+          || e instanceof NoCluster
+          || e instanceof InterruptedIOException) {
         throw e;
       }
       reply = new Reply.Refused("it waits for a leader: " + e.getMessage());

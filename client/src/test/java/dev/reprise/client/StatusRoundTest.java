@@ -1,14 +1,14 @@
 package dev.reprise.client;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.reprise.fixtures.KnownBug;
-import java.io.IOException;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,14 +25,32 @@ class StatusRoundTest {
       leaders.put("p" + i, leader);
     }
     return new Reply.Cluster(
-        HEIR, List.of(leader), leaders, Map.of(), List.of(), Map.of(), List.of(), 8, Map.of(), null);
+        HEIR,
+        List.of(leader),
+        leaders,
+        Map.of(),
+        List.of(),
+        Map.of(),
+        List.of(),
+        8,
+        Map.of(),
+        null);
   }
 
   @Test
   void pipelinesThatWaitForALeaderAreListedWhetherOrNotOneComes() throws Exception {
     var cluster =
         new Reply.Cluster(
-            HEIR, List.of(HEIR), Map.of("b", HEIR), Map.of(), List.of(), Map.of(), List.of(), 8, Map.of(), List.of("a", "c"));
+            HEIR,
+            List.of(HEIR),
+            Map.of("b", HEIR),
+            Map.of(),
+            List.of(),
+            Map.of(),
+            List.of(),
+            8,
+            Map.of(),
+            List.of("a", "c"));
 
     List<PipelineStatus> all =
         new StatusRound(

@@ -1,9 +1,9 @@
 package dev.reprise.protocol;
 
-import java.util.TreeSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +12,8 @@ public sealed interface Reply {
   /**
    * The controller's view.
    *
-   * @param leaders each name that has a leader, and that node. Asking one for its status may yet give {@link
-   *     Unknown}
+   * @param leaders each name that has a leader, and that node. Asking one for its status may yet
+   *     give {@link Unknown}
    * @param loads what each node carries for each of its cores, by id
    * @param draining the ids of the nodes that take no work
    * @param sick why each of the nodes that are unfit for work is, by id

@@ -244,7 +244,9 @@ final class Attempt {
 
   /** Whether its open epoch is known to be small. A task that moves may count afresh. */
   boolean hasDoneLittle() {
-    return !mover.isMoving() && !gauges().isEmpty() && Math.abs(events() - eventsAtOpening) < FEW_EVENTS;
+    return !mover.isMoving()
+        && !gauges().isEmpty()
+        && Math.abs(events() - eventsAtOpening) < FEW_EVENTS;
   }
 
   private long events() {

@@ -2,7 +2,6 @@ package dev.reprise.cluster.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.BooleanSupplier;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.leader.OutputSinks.Target;
 import dev.reprise.connect.Connectors;
@@ -25,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

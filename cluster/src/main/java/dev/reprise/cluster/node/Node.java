@@ -3,8 +3,8 @@ package dev.reprise.cluster.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.reprise.host.SpareCarriers;
 import dev.reprise.capture.recorder.LogDisk;
+import dev.reprise.host.SpareCarriers;
 import dev.reprise.protocol.Member;
 import dev.reprise.protocol.Padding;
 import dev.reprise.protocol.Patience;

@@ -2,13 +2,13 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.store.manifest.Layout;
-import dev.reprise.protocol.PipelineStatus;
-import java.util.concurrent.atomic.AtomicReference;
 import dev.reprise.connect.sink.ForeignEpoch;
+import dev.reprise.protocol.PipelineStatus;
 import dev.reprise.protocol.Reply;
 import dev.reprise.protocol.Request;
+import dev.reprise.store.manifest.Layout;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** What the cluster says of a pipeline while its leader changes. */
@@ -16,9 +16,7 @@ class StatusInAChangeTest {
   /** Has a node's next call to a bucket take so long. */
   private static void stallOnce(Bucket bucket, Host node, long millis) {
     var hit = new AtomicBoolean();
-    bucket.stallMillis =
-        (host, _) ->
-            host.equals(node) && !hit.getAndSet(true) ? millis : 0;
+    bucket.stallMillis = (host, _) -> host.equals(node) && !hit.getAndSet(true) ? millis : 0;
   }
 
   @Test

@@ -2,13 +2,13 @@ package dev.reprise.connect.sink;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.store.manifest.Manifest;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Amendment;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;

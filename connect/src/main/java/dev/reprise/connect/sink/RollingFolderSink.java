@@ -54,7 +54,11 @@ public record RollingFolderSink(Store store, FolderSink folder, ConnectorSink fi
     ((FileSink) files.sink())
         .offer(
             new FileSink.Offer(
-                folder.claimed(), first.epoch(), commit, first.ownCommits(store)::check, companions));
+                folder.claimed(),
+                first.epoch(),
+                commit,
+                first.ownCommits(store)::check,
+                companions));
     files.publishAll(records, commit, publishers);
   }
 
