@@ -13,6 +13,7 @@ import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -23,13 +24,18 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
  * @param upserts each INSERT's
  */
 record MergedInserts(List<InsertPlan> inserts, List<RowFlow> upserts, Translation translation) {
-  /** The table's upserts. Each has one more column, with the number of its INSERT. */
-  RowFlow merged(String operator) {
+  /**
+   * The table's upserts. Each has two more columns, with the numbers of its INSERT and its lane.
+   *
+   * @param lanes the operators that write the lanes after the first, if the INSERTs need any
+   */
+  RowFlow merged(String operator, List<String> lanes) {
     Table table = inserts.getFirst().target();
     List<Field> fields = new ArrayList<>();
     table.written().forEach(it -> fields.add(new Field(it.name().text(), holding(it.type()))));
     int width = fields.size();
     fields.add(new Field("insert_number", SqlTypes.of(SqlTypeName.INTEGER)));
+    fields.add(new Field("lane_number", SqlTypes.of(SqlTypeName.INTEGER)));
     RowClass row = translation.source().record(fields, true);
     var steps = new StatelessSteps(translation);
     String all = "";
@@ -40,6 +46,7 @@ record MergedInserts(List<InsertPlan> inserts, List<RowFlow> upserts, Translatio
         values.add(steps.inClassOf(value, fields.get(values.size())));
       }
       values.add(number);
+      values.add(0);
       String numbered =
           "%s.map(%s, r -> %s)".formatted(rows, row.token(), row.create(values, "r.weight()"));
       all = number == 0 ? numbered : all + ".union(" + numbered + ")";
@@ -54,16 +61,42 @@ record MergedInserts(List<InsertPlan> inserts, List<RowFlow> upserts, Translatio
     if (question != null) {
       translation.settleAtBarriers(name, JavaSource.quote(question));
     }
-    return translation.flow(
-        row,
-        "new MergedUpserts<>(%s, r -> %s, %s).of(%s, %s, %s)"
-            .formatted(
-                row.token(),
-                row.get("r", width),
-                question == null ? "null" : JavaSource.quote(question),
-                RowKey.keyBy(translation.flow(row, all), inserts.getFirst().key()),
-                name,
-                expires ? translation.ttl() : "StateTtl.NONE"));
+    List<Object> moved = new ArrayList<>(row.values("r").subList(0, width + 1));
+    moved.add("lane");
+    JavaValue lane = row.get("r", width + 1);
+    String merge =
+        translation.local(
+            "new MergedUpserts<%s>(%s, new MergedUpserts.Numbers<>(r -> %s, r -> %s, (r, lane) -> %s), %s, %s)"
+                .formatted(
+                    row.name(),
+                    row.token(),
+                    row.get("r", width),
+                    lane,
+                    row.create(moved, "r.weight()"),
+                    !lanes.isEmpty(),
+                    question == null ? "null" : JavaSource.quote(question)));
+    List<Integer> key = inserts.getFirst().key();
+    RowFlow rows =
+        translation.flow(
+            row,
+            "%s.of(%s, %s, %s)"
+                .formatted(
+                    merge,
+                    RowKey.keyBy(translation.flow(row, all), key),
+                    name,
+                    expires ? translation.ttl() : "StateTtl.NONE"));
+    IntFunction<RowFlow> inLane =
+        it -> translation.flow(row, "%s.filter(r -> %s == %d)".formatted(rows, lane, it));
+    RowFlow written = lanes.isEmpty() ? rows : inLane.apply(0);
+    for (int i = 0; i < lanes.size(); i++) {
+      String keyed = RowKey.keyBy(inLane.apply(i + 1), key);
+      written =
+          translation.flow(
+              row,
+              "%s.union(%s.lane(%s, %s))"
+                  .formatted(written, merge, keyed, JavaSource.quote(lanes.get(i))));
+    }
+    return written;
   }
 
   /**

@@ -216,7 +216,13 @@ final class Translator implements Translation {
             branches.stream().map(Branch::insert).toList(),
             branches.stream().map(it -> undated(it.rows)).toList(),
             this);
-    RowFlow rows = merge.merged(operator);
+    List<String> lanes =
+        new ExclusiveInserts(identities).holdsFor(merge.inserts())
+            ? List.of()
+            : IntStream.range(1, branches.size())
+                .mapToObj(it -> operatorNames.take(first.target().name(), "-lane"))
+                .toList();
+    RowFlow rows = merge.merged(operator, lanes);
     outline.addMerge(
         operator,
         first.place(),
@@ -224,6 +230,10 @@ final class Translator implements Translation {
         Meaning.of(first.key() + " of " + rows.row().accessors()),
         branches.stream().map(it -> requireNonNull(it.meaning)).reduce(Meaning.NONE, Meaning::and),
         merge.mayStartEmpty());
+    for (String lane : lanes) {
+      askOnlyWhetherLate.add(JavaSource.quote(lane));
+      outline.addOrdering(lane, first.place(), "write one more of a key's rows", "nothing");
+    }
     feeds.put(rows.variable(), new PipelineOutline.Feed(operator, List.of(operator)));
     return new Branch(first, rows, Meaning.of(first.key().toString()));
   }

@@ -40,7 +40,7 @@ class SharedKeysTest {
           4 | true  | INSERT INTO events SELECT name, v FROM t
           4 | true  | INSERT INTO ids SELECT id, SUM(v) FROM t WHERE v = 1 GROUP BY id; INSERT INTO ids SELECT id, MAX(v) FROM t WHERE v = 2 GROUP BY id
           4 | false | INSERT INTO ids SELECT id, SUM(v) FROM t GROUP BY id HAVING SUM(v) > 9; INSERT INTO ids SELECT id, 0 FROM t GROUP BY id HAVING SUM(v) <= 9
-          4 | false | CREATE TABLE c (id INT, v BIGINT) WITH ('connector' = 'filesystem', 'path' = 'c', 'format' = 'debezium-json'); CREATE TABLE d LIKE c; INSERT INTO ids SELECT id, v FROM c WHERE v = 1; INSERT INTO ids SELECT id, v FROM d WHERE v = 2
+          4 | true  | INSERT INTO ids SELECT id, MAX(v) FROM t WHERE v = 1 GROUP BY id HAVING COUNT(*) < 9; INSERT INTO ids SELECT id, MAX(v) FROM t WHERE v = 2 GROUP BY id HAVING COUNT(*) < 9
           1 | true  | EXECUTE STATEMENT SET BEGIN INSERT INTO ids SELECT id, SUM(v) FROM t GROUP BY id; INSERT INTO ids SELECT id, v FROM t; END
           """)
   void aScriptPaysOnlyWhereItsPlanProvesNothing(int tasks, boolean shared, String insert) {
@@ -49,5 +49,45 @@ class SharedKeysTest {
 
     assertThat(found.outputs()).hasSize(shared ? 1 : 0);
     assertThat(found.operators().contains("t")).isEqualTo(shared);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          false | id, v FROM c WHERE v = 1                | id, v FROM c WHERE v = 2
+          false | id, v FROM c WHERE v IN (1, 3)          | id, g FROM c WHERE v = 2 AND g > 0
+          false | id, v FROM c WHERE v < 5                | id, v FROM c WHERE v >= 5
+          false | id, v FROM c WHERE v > 7                | id, v FROM c WHERE v <= 5
+          false | id, v FROM c WHERE s = 'a'              | id, v FROM c WHERE s <> 'a'
+          false | id, v FROM c WHERE s = 'open'           | id, v FROM c WHERE s = 'closed'
+          false | id, v FROM c WHERE s IS NULL            | id, v FROM c WHERE s IS NOT NULL
+          false | id, v FROM c WHERE s LIKE 'a%'          | id, v FROM c WHERE s NOT LIKE 'a%'
+          true  | id, v FROM c WHERE v <= 5               | id, v FROM c WHERE v >= 5
+          true  | id, v FROM c WHERE v > 5                | id, v FROM c WHERE v < 7
+          true  | id, v FROM c WHERE v < 7                | id, v FROM c WHERE v > 5
+          true  | id, v FROM c WHERE v = 1                | id, g FROM c WHERE g = 2
+          true  | id, v FROM c WHERE v = 1 OR g = 1       | id, v FROM c WHERE v = 2
+          true  | g, v FROM c WHERE v = 1                 | g, v FROM c WHERE v = 2
+          true  | id, v FROM c WHERE v = 1                | id + 1, v FROM c WHERE v = 2
+          true  | id, v FROM c WHERE v = 1                | id, v FROM d WHERE v = 2
+          """)
+  void mergedInsertsCompeteUnlessTheyExcludeEachOther(boolean compete, String one, String other) {
+    String script =
+        """
+        CREATE TABLE c (id INT PRIMARY KEY NOT ENFORCED, g INT, v BIGINT, s STRING)
+          WITH ('connector' = 'filesystem', 'path' = 'c', 'format' = 'debezium-json');
+        CREATE TABLE d LIKE c;
+        INSERT INTO ids SELECT %s; INSERT INTO ids SELECT %s
+        """
+            .formatted(one, other);
+    var code = Dataflow.of(SqlScript.of(TABLES + script).get(), Map.of());
+    var plan = code.plan(4, Map.of());
+
+    assertThat(plan.operators()).anyMatch(it -> it.name().equals("ids-merge-of-2"));
+    assertThat(plan.portsTo("ids")).hasSize(compete ? 2 : 1);
+    assertThat(SharedKeys.of(code, plan, _ -> true).operators().contains("c")).isEqualTo(compete);
   }
 }

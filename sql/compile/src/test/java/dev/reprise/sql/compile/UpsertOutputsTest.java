@@ -132,6 +132,26 @@ class UpsertOutputsTest {
     assertThat(code.onlyPassesRowsOn("o-filter")).isFalse();
   }
 
+  /** The first and last filters exclude each other, so their merge needs no second lane. */
+  @Test
+  void anUpgradeMayAddAndRemoveTheLanesOfAMerge() {
+    String script =
+        TABLES.formatted(UPSERTS, UPSERTS)
+            + "INSERT INTO o SELECT id, n, 'a' FROM t WHERE n = 1;"
+            + "INSERT INTO o SELECT id, n, 'b' FROM t WHERE n %s";
+    try (var test = TestPipeline.of(SqlScript.of(script.formatted("> 1")))) {
+      test.send("t", upsert(1, 1)).run();
+      for (String filter : List.of("> 0", "> 1")) {
+        test.keepState("o-filter", "o-filter-2", "o-merge-of-2");
+        String[] dropped = filter.equals("> 0") ? new String[0] : new String[] {"o-lane"};
+        test.upgrade(SqlScript.of(script.formatted(filter)), dropped);
+        test.send("t", upsert(1, 3), upsert(1, 1), upsert(1, 2)).run();
+        assertThat(text(test.messages("o").getLast())).contains("\"n\":2");
+      }
+      assertThat(test.send("t", upsert(1, 0)).messages("o").getLast().value()).isNull();
+    }
+  }
+
   @Test
   void aJoinOnTheKeyShouldSendNoTombstoneForAnUpdate() {
     String script =
