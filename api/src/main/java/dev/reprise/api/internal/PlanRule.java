@@ -89,6 +89,9 @@ public enum PlanRule {
   /** The column takes a type that holds both. */
   LAG_KEEPS_ITS_DEFAULT(3, "LAG's default is no longer cut to its column's type"),
 
+  /** The jar has {@link Scripted#MAP_MARK}s, which an earlier node would take for columns. */
+  MAPS_ARE_MARKED(3, "a misspelt row within a Parquet map is no longer taken for a key"),
+
   /** It used to become an interval, which counts milliseconds. */
   MICROSECONDS_ARE_ADDED(3, "TIMESTAMPADD adds parts of a millisecond to a timestamp");
 

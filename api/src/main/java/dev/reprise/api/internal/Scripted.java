@@ -31,6 +31,12 @@ public interface Scripted {
     RETURNING
   }
 
+  /**
+   * In a Parquet folder's expected columns, it follows a path once for each map that is read there.
+   * By itself, it says that the list has such marks.
+   */
+  String MAP_MARK = "\1";
+
   /** The name of the clock timers that only erase state whose lifetime has passed. */
   String EXPIRY_TIMERS = "expiry";
 

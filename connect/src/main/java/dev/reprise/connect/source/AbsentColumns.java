@@ -2,7 +2,10 @@ package dev.reprise.connect.source;
 
 import dev.reprise.api.connect.RowSchema;
 import dev.reprise.api.connect.RowSchema.Field;
+import dev.reprise.api.internal.Scripted;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +22,7 @@ final class AbsentColumns {
   /** It starts with the last of {@code files}, since the newest usually has every column. */
   static void refuse(FolderSource source, Map<String, FolderListing.Entry> files) {
     Set<String> absent = new LinkedHashSet<>(source.expected);
+    absent.removeIf(it -> it.endsWith(Scripted.MAP_MARK));
     Set<String> found = new TreeSet<>();
     for (var file : List.copyOf(files.entrySet()).reversed()) {
       String name = file.getKey();
@@ -37,7 +41,7 @@ final class AbsentColumns {
       }
       ColumnPaths.visit(columns, (path, _) -> found.add(path));
       absent.removeAll(found);
-      columns.forEach(it -> removeUndeclared(it.name(), it.type(), source.expected, absent));
+      absent.removeIf(it -> new Search(it, source.expected).isAmong("", columns));
     }
     if (!absent.isEmpty() && !found.isEmpty()) {
       throw new IllegalArgumentException(
@@ -46,37 +50,56 @@ final class AbsentColumns {
     }
   }
 
-  /** A file does not declare the fields within JSON, or a map's keys, so it may have any. */
-  private static void removeUndeclared(
-      String path, RowSchema.Type type, List<String> expected, Set<String> absent) {
-    switch (type.name()) {
-      case JSON -> absent.removeIf(it -> it.startsWith(path + "."));
-      case MAP -> removeKeys(path, type.parts().getLast().type(), expected, absent);
-      case LIST -> removeUndeclared(path, type.parts().getLast().type(), expected, absent);
-      default ->
-          type.parts()
-              .forEach(it -> removeUndeclared(path + "." + it.name(), it.type(), expected, absent));
+  /** Asks whether a file has one of the paths that a script expects. */
+  private record Search(String path, List<String> expected) {
+    boolean isAmong(String prefix, List<Field> fields) {
+      return fields.stream().anyMatch(it -> isIn(prefix + it.name(), it.type(), 0));
     }
-  }
 
-  /**
-   * A script that reads a map as a row names its keys. If the values are rows, a name is a key only
-   * where one of their fields follows it, and is otherwise meant for such a field.
-   */
-  private static void removeKeys(
-      String map, RowSchema.Type values, List<String> expected, Set<String> absent) {
-    switch (values.name()) {
-      case LIST -> removeKeys(map, values.parts().getLast().type(), expected, absent);
-      case ROW -> {
-        removeUndeclared(map, values, expected, absent);
-        for (String key : expected) {
-          if (key.startsWith(map + ".")
-              && values.parts().stream().anyMatch(it -> expected.contains(key + "." + it.name()))) {
-            absent.removeIf(it -> it.equals(key) || it.startsWith(key + "."));
-          }
-        }
+    /**
+     * A file does not declare the fields within JSON, or a map's keys, so it may have any.
+     *
+     * @param maps how many of the file's maps at this path the type lies in
+     */
+    private boolean isIn(String at, RowSchema.Type type, int maps) {
+      if (!path.startsWith(at + ".")) {
+        return path.equals(at);
       }
-      default -> absent.removeIf(it -> it.startsWith(map + "."));
+      return switch (type.name()) {
+        case JSON -> true;
+        case LIST -> isIn(at, type.parts().getLast().type(), maps);
+        case MAP -> {
+          RowSchema.Type values = type.parts().getLast().type();
+          boolean readAsMap = maps < Collections.frequency(expected, at + Scripted.MAP_MARK);
+          yield !endsInRows(values)
+              || isIn(at, values, maps + 1)
+              || (!readAsMap && isBeneathKey(at, values));
+        }
+        default -> isAmong(at + ".", type.parts());
+      };
+    }
+
+    /**
+     * A script that reads a map as a row names its keys. Unless it marks its maps, a name counts as
+     * a key only if another follows it.
+     */
+    private boolean isBeneathKey(String map, RowSchema.Type values) {
+      String key =
+          expected.stream()
+              .filter(it -> it.startsWith(map + ".") && path.startsWith(it + "."))
+              .min(Comparator.comparing(String::length))
+              .orElse(null);
+      return key == null
+          ? expected.contains(Scripted.MAP_MARK)
+              || expected.stream().anyMatch(it -> it.startsWith(path + "."))
+          : isIn(key, values, 0);
+    }
+
+    private static boolean endsInRows(RowSchema.Type type) {
+      return switch (type.name()) {
+        case LIST, MAP -> endsInRows(type.parts().getLast().type());
+        default -> type.name() == RowSchema.TypeName.ROW;
+      };
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.reprise.plugins.lake.invoices.Invoices;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
@@ -155,6 +156,32 @@ class ForeignTablesIT {
     assertThat(select("m['k'].price", "m MAP<STRING, ROW<price INT>>")).containsExactly("[5]");
     assertThat(select("m.k.price", "m ROW<k ROW<price INT>>")).containsExactly("[5]");
     assertThat(select("j['k'].a", "j MAP<STRING, ROW<a INT>>")).containsExactly("[6]");
+  }
+
+  @Test
+  void soIsOneInAMapOfMapsOrBeneathAKey() throws Exception {
+    String row = "{'id': 5, 'buyer': {'id': 6}}";
+    DuckDb.run(
+        "COPY (SELECT MAP {'k': %s} m, MAP {'a': MAP {'b': %1$s}} mm) TO '%s/a.parquet'"
+            .formatted(row, Files.createDirectory(dir.resolve("t"))));
+
+    Map.of(
+            "mm.ib", "mm MAP<STRING, MAP<STRING, ROW<ib INT>>>",
+            "mm.a.ib", "mm ROW<a MAP<STRING, ROW<id INT, ib INT>>>",
+            "m.k.ib", "m ROW<k ROW<id INT, ib INT>>",
+            "m.byer", "m MAP<STRING, ROW<byer ROW<id INT>>>")
+        .forEach((path, column) ->
+            assertThatThrownBy(() -> select("*", column))
+                .hasMessageContaining("has the column " + path + ","));
+    assertThat(
+            select(
+                "mm['a']['b'].buyer.id, m.k.buyer.id",
+                "mm MAP<STRING, MAP<STRING, ROW<buyer ROW<id INT>>>>, m ROW<k ROW<buyer ROW<id INT>>>"))
+        .containsExactly("[6, 6]");
+    assertThat(select("mm.a IS NULL", "mm ROW<a MAP<STRING, STRING>>"))
+        .containsExactly("[false]");
+    assertThat(select("mm.a.b.id", "mm ROW<a ROW<b ROW<id INT>>>")).containsExactly("[5]");
+    assertThat(select("mm['a'].b.id", "mm MAP<STRING, ROW<b ROW<id INT>>>")).containsExactly("[5]");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.reprise.sql.compile.tables;
 
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.plan.steps.Field;
 import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.types.SqlTypes;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeName;
 
 /** The parts of a row that are read, each as the names of the fields that lead to it. */
 record NeededFields(List<List<String>> paths) {
@@ -44,17 +46,21 @@ record NeededFields(List<List<String>> paths) {
   }
 
   /** A field's name, and after a dot that of each needed field within it, at any depth. */
-  Stream<String> names(Field field) {
+  Stream<String> names(Field field, boolean marksMaps) {
+    List<String> own = new ArrayList<>(List.of(field.name()));
     RelDataType type = field.type();
     while (!type.isStruct() && !SqlTypes.parts(type).isEmpty()) {
+      if (marksMaps && type.getSqlTypeName() == SqlTypeName.MAP) {
+        own.add(field.name() + Scripted.MAP_MARK);
+      }
       type = SqlTypes.parts(type).getLast();
     }
     NeededFields inner = within(field.name());
     return Stream.concat(
-        Stream.of(field.name()),
+        own.stream(),
         (type.isStruct() ? Field.of(type).stream() : Stream.<Field>empty())
             .filter(it -> inner.has(it.name()))
-            .flatMap(inner::names)
+            .flatMap(it -> inner.names(it, marksMaps))
             .map(it -> field.name() + "." + it));
   }
 }

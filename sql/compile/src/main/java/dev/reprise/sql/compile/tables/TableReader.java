@@ -3,6 +3,7 @@ package dev.reprise.sql.compile.tables;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.Scripted;
+import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
@@ -62,7 +63,9 @@ public final class TableReader {
         TableConnectors.nameOf(options).equals("datagen")
             ? new GeneratedSource(table, options, translation)
             : new FormattedSource(all, options, connector, translation);
-    expected =
+    boolean marksMaps =
+        connector.expectsFields(options) && translation.settings().follows(PlanRule.MAPS_ARE_MARKED);
+    List<String> paths =
         all.stream()
             .filter(_ -> connector.expectsColumns())
             .flatMap(it -> it.columns().stream())
@@ -71,9 +74,11 @@ public final class TableReader {
             .filter(it -> it.metadataKey() == null)
             .flatMap(it ->
                 connector.expectsFields(options)
-                    ? NeededFields.by(all).names(new Field(it.name().text(), it.type()))
+                    ? NeededFields.by(all).names(new Field(it.name().text(), it.type()), marksMaps)
                     : Stream.of(it.name().text()))
             .toList();
+    expected =
+        marksMaps && !paths.isEmpty() ? PlanStep.concat(paths, List.of(Scripted.MAP_MARK)) : paths;
     String future = options.flag("scan.allow-future-times") ? ".allowFutureTimes()" : "";
     TableUrls.pass(options, "scan.after", order, "after");
     TableUrls.pass(options, "scan.continues", order, "continues");
