@@ -32,8 +32,9 @@ The model then found three faults in the fix. Two came from a union whose branch
 **What the merge can't know.** It has only the rows that have changed since the move, or within the lifetime. That matters if two INSERTs give one key at once, or if one has a join, a total or a union, in which case the move asks for `--keep-state`.
 
 **A fault of the fix.** An independent tester, a model, found that the merge shows the row that reaches it last, where the contest of keys shows the one that was read last. Two deduplications of one folder left a third of their keys with the older row. INSERTs that no update can take a row out of are no longer merged, and `SharedKeysTest` checks that they compete as before.
-If one can lose rows, and two give a key at once, [the older row can still win](../../faults/known/sql/merged-inserts-let-an-older-row-win.sh). No operator sees a reading position, since no log has one. Without the merge such a script loses rows, which is worse. Writing each row both directly and through the merge would restore the contest, but double the output.
+The rest was [mended later](merged-inserts-let-an-older-row-win.md).
 
 The same tester asked that a finished pipeline not bar the next. It must: the first case of this bug has two bounded scripts that read the same files one after the other.
+That was checked again. In [its case](../../faults/known/sql/finished-pipeline-bars-the-next-filter.sh), add one update that moves row 2 from the second filter to the first. Release 0.7.0 runs both scripts, and loses that row. Nothing at `submit` tells those files from the harmless ones, so the refusal stays.
 
-**A fault of that mend.** The next tester found that it no longer merged `INSERT`s that filter two declarations of one stream, so half of 400 rows were lost. Any filtered stream counts again. The last such row of `SharedKeysTest` failed without that.
+**A fault of that mend.** The next tester found that it no longer merged `INSERT`s that filter two declarations of one stream, so half of 400 rows were lost. Counting any filtered stream then [merged too much](wrong-inserts-were-merged.md).

@@ -12,4 +12,6 @@
 
 **Cost.** One check of each key's class, which was not timed.
 
-**A fault of the fix,** which another tester, a model, found. A file does declare the fields of a map's rows, so a misspelt one was again NULL in every row, as in 0.7.0. Beneath a map of rows, a name now counts as a key only if the script reads one of those fields within it (`aFieldThatNoValueOfAMapHasIsRefused`). The source gets names and no types, so it still can't tell beneath a map of maps, or beneath a key.
+**A fault of the fix,** which another tester, a model, found. A file does declare the fields of a map's rows, so a misspelt one was again NULL in every row, as in 0.7.0. Beneath a map of rows, a name now counts as a key only if the script reads one of those fields within it (`aFieldThatNoValueOfAMapHasIsRefused`).
+
+That still passed a misspelt field beneath a map of maps, or beneath a key. Each path is now followed through the file's type, and may name one key for each map (`soIsOneInAMapOfMapsOrBeneathAKey`, which failed before). Names alone can't tell `m.byer.id` from the key `byer`, so from plan version 3 the script's list also marks where it reads a map.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A bounded script copies some rows of a folder of changes to a table, and finishes. A second then copies the others.
-# The two never write at once, so the second should run. With CONTROL=1 the first is not run.
+# No row moves between them, so the second should run. With CONTROL=1 the first is not run.
 . "$(dirname "$(readlink -f "$0")")/../lib.sh"
 . "$HERE/common.sh"
 

@@ -10,6 +10,7 @@ import dev.reprise.sql.plan.steps.UniqueKey;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.calcite.rel.core.JoinRelType;
 
 /** Says whether an INSERT may delete a key for anything but the deletion of its input's row. */
 final class LeavingRows {
@@ -27,6 +28,7 @@ final class LeavingRows {
               updated
                   && !requireNonNullElse(UniqueKey.of(it.input()), Set.<Integer>of())
                       .containsAll(Rex.used(List.of(it.condition())));
+          case PlanStep.Join it -> updated || it.type() == JoinRelType.ANTI;
           case PlanStep.Rank it -> updated || it.last() > 1;
           case PlanStep.Normalize _, PlanStep.Union _, PlanStep.Shared _ -> false;
           default -> updated;
@@ -46,12 +48,12 @@ final class LeavingRows {
         && !requireNonNullElse(UniqueKey.of(step), Set.<Integer>of()).containsAll(columns);
   }
 
-  private static boolean mayUpdate(PlanStep step) {
+  static boolean mayUpdate(PlanStep step) {
     boolean own =
         switch (step) {
           case PlanStep.Scan it -> it.table().changes() != Table.Changes.INSERTS;
           case PlanStep.Aggregate it -> !it.calls().isEmpty();
-          case PlanStep.Join it -> it.type().isOuterJoin();
+          case PlanStep.Join it -> it.type().isOuterJoin() || it.type() == JoinRelType.ANTI;
           case PlanStep.Rank _ -> true;
           default -> false;
         };

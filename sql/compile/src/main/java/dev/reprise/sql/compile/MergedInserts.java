@@ -10,6 +10,7 @@ import dev.reprise.sql.plan.InsertPlan;
 import dev.reprise.sql.plan.catalog.Table;
 import dev.reprise.sql.plan.steps.Calcs;
 import dev.reprise.sql.plan.steps.Field;
+import dev.reprise.sql.plan.steps.PlanStep;
 import dev.reprise.sql.plan.types.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,8 @@ record MergedInserts(List<InsertPlan> inserts, List<RowFlow> upserts, Translatio
       values.add(number);
       values.add(0);
       String numbered =
-          "%s.map(%s, r -> %s)".formatted(rows, row.token(), row.create(values, "r.weight()"));
+          "%s.map(%s, r -> %s)"
+              .formatted(rows, row.token(), row.create(values, rows.row().weight("r")));
       all = number == 0 ? numbered : all + ".union(" + numbered + ")";
     }
     boolean expires =
@@ -108,6 +110,16 @@ record MergedInserts(List<InsertPlan> inserts, List<RowFlow> upserts, Translatio
         || inserts.stream()
             .flatMap(it -> Rivals.filtered(it.query()).stream())
             .allMatch(Table::hasExactChanges);
+  }
+
+  /**
+   * Whether a key's appended rows may reach the merge out of order, by a union's branches. They are
+   * then written directly too, so that reading positions decide between them.
+   */
+  static boolean mayBeDisordered(PlanStep step) {
+    return step instanceof PlanStep.Union
+        ? step.inputs().stream().anyMatch(it -> Calcs.scanBeneath(it) == null)
+        : step.inputs().stream().anyMatch(MergedInserts::mayBeDisordered);
   }
 
   /** Text is fitted to its column only as it is written, and a deletion has only its key. */

@@ -40,7 +40,8 @@ final class OrderNeeds {
     this.throughAll = throughAll;
   }
 
-  void add(InsertPlan insert) {
+  /** {@code merged} is whether one more shuffle lies before the output. */
+  void add(InsertPlan insert, boolean merged) {
     Table table = insert.target();
     List<String> columns = table.written().stream().map(it -> it.name().text()).toList();
     Set<Integer> key =
@@ -50,7 +51,8 @@ final class OrderNeeds {
             .filter(columns::contains)
             .map(columns::indexOf)
             .collect(toSet());
-    add(insert.query(), key.isEmpty() ? List.of() : List.of(new OrderNeed(key, OF_OUTPUT)));
+    var need = new OrderNeed(key, merged ? IF_APPENDED : OF_OUTPUT);
+    add(insert.query(), key.isEmpty() ? List.of() : List.of(need));
   }
 
   Set<OrderNeed> of(PlanStep step) {

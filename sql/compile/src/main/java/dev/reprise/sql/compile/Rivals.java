@@ -45,20 +45,19 @@ record Rivals(List<InsertPlan> inserts) {
   }
 
   /**
-   * The INSERTs whose rows one operator must merge with this one's, among them itself. They are all
-   * those of its output, if an update may take a row from one to another. Otherwise reading
-   * positions decide between them, which no operator can see.
+   * The INSERTs whose rows one operator must merge with this one's, among them itself, since an
+   * update may take a row from one to another.
    */
   List<InsertPlan> mergedWith(InsertPlan insert) {
-    List<InsertPlan> all =
-        inserts.stream().filter(it -> it.target().equals(insert.target())).toList();
-    List<Table> read = all.stream().flatMap(it -> tablesOf(it.query()).distinct()).toList();
-    return insert.settings().follows(PlanRule.ROWS_MOVE_BETWEEN_INSERTS)
-            && (Set.copyOf(read).size() < read.size()
-                || all.stream().anyMatch(it -> !filtered(it.query()).isEmpty()))
-            && all.stream().anyMatch(LeavingRows::mayLeave)
-        ? all
-        : List.of(insert);
+    if (!insert.settings().follows(PlanRule.ROWS_MOVE_BETWEEN_INSERTS) || insert.key().isEmpty()) {
+      return List.of(insert);
+    }
+    List<InsertPlan> group =
+        new MeetingInserts(inserts.stream().flatMap(it -> tablesOf(it.query())).toList())
+            .around(
+                insert,
+                inserts.stream().filter(it -> it.target().equals(insert.target())).toList());
+    return group.stream().anyMatch(LeavingRows::mayLeave) ? group : List.of(insert);
   }
 
   /** The code of the {@code HistoryStarts} of a folder of changes. */
@@ -150,7 +149,7 @@ record Rivals(List<InsertPlan> inserts) {
         .toList();
   }
 
-  private static Stream<Table> tablesOf(PlanStep step) {
+  static Stream<Table> tablesOf(PlanStep step) {
     return step instanceof PlanStep.Scan it
         ? Stream.of(it.table())
         : step.inputs().stream().flatMap(Rivals::tablesOf);

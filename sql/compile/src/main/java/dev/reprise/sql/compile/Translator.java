@@ -42,6 +42,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -128,22 +129,29 @@ final class Translator implements Translation {
             .map(it -> VaryingColumns.of(it, new TableWriter("", it.target(), this).takesUpserts()))
             .toList();
     split.forEach(it -> findArithmetic(it.steady().query()));
-    split.forEach(it -> orderNeeds.add(it.steady()));
-    split.forEach(it -> dateNeeds.add(it.steady()));
     rivals = new Rivals(inserts);
+    split.forEach(it -> orderNeeds.add(it.steady(), mergedWith(it.whole()).size() > 1));
+    split.forEach(it -> dateNeeds.add(it.steady()));
     for (VaryingColumns columns : split) {
       var writer = new TableWriter("", columns.steady().target(), this);
       if (!columns.steady().key().isEmpty() && !writer.forgets()) {
         unseenNeeds.add(columns.steady(), writer.takesUpserts());
       }
     }
-    Map<Table, List<Branch>> waiting = new HashMap<>();
+    Map<InsertPlan, List<Branch>> waiting = new HashMap<>();
     for (VaryingColumns columns : split) {
       InsertPlan insert = columns.whole();
       settings = insert.settings();
-      List<Branch> branches = waiting.computeIfAbsent(insert.target(), _ -> new ArrayList<>());
+      List<Branch> branches =
+          waiting.computeIfAbsent(mergedWith(insert).getFirst(), _ -> new ArrayList<>());
       source.at(insert.place(), () -> add(columns, branches));
     }
+  }
+
+  private List<InsertPlan> mergedWith(InsertPlan insert) {
+    return new TableWriter("", insert.target(), this).takesUpserts()
+        ? rivals.mergedWith(insert)
+        : List.of(insert);
   }
 
   private void findArithmetic(PlanStep step) {
@@ -179,11 +187,11 @@ final class Translator implements Translation {
       noteFilters(keyedInsert, name);
     }
     waiting.add(branch);
-    if (!writer.takesUpserts() || waiting.size() >= rivals.mergedWith(columns.whole()).size()) {
-      List<Branch> updating = waiting.stream().filter(it -> it.rows.updates()).toList();
-      if (updating.size() > 1) {
-        waiting.removeAll(updating);
-        write(name, merged(updating), updating.stream().map(Branch::insert).toList());
+    if (waiting.size() >= mergedWith(columns.whole()).size()) {
+      if (waiting.size() > 1 && waiting.stream().anyMatch(it -> it.rows.updates())) {
+        write(name, merged(waiting), waiting.stream().map(Branch::insert).toList());
+        waiting.removeIf(
+            it -> it.rows.updates() || !MergedInserts.mayBeDisordered(it.insert.query()));
       }
       waiting.forEach(it -> write(name, it, List.of(it.insert)));
       waiting.clear();
@@ -228,7 +236,10 @@ final class Translator implements Translation {
         first.place(),
         branches.stream().map(it -> feed(it.rows)).toList(),
         Meaning.of(first.key() + " of " + rows.row().accessors()),
-        branches.stream().map(it -> requireNonNull(it.meaning)).reduce(Meaning.NONE, Meaning::and),
+        branches.stream()
+            .map(Branch::meaning)
+            .filter(Objects::nonNull)
+            .reduce(Meaning.NONE, Meaning::and),
         merge.mayStartEmpty());
     for (String lane : lanes) {
       askOnlyWhetherLate.add(JavaSource.quote(lane));

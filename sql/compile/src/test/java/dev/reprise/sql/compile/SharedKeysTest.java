@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.SharedKeys;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,5 +90,40 @@ class SharedKeysTest {
     assertThat(plan.operators()).anyMatch(it -> it.name().equals("ids-merge-of-2"));
     assertThat(plan.portsTo("ids")).hasSize(compete ? 2 : 1);
     assertThat(SharedKeys.of(code, plan, _ -> true).operators().contains("c")).isEqualTo(compete);
+  }
+
+  /** Merged INSERTs undo each other's deletions, which is right only if rows move between them. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0 | c WHERE v = 1; live WHERE v = 1
+          0 | c WHERE v = 1; other WHERE v = 1
+          0 | c WHERE v IN (SELECT v FROM t); live WHERE v IN (SELECT v FROM t)
+          0 | dump WHERE v IN (SELECT v FROM t); c WHERE v IN (SELECT v FROM t)
+          0 | c WHERE v = 1; resumed WHERE v = 1
+          2 | c WHERE v = 1; live WHERE v = 1; live WHERE v = 2
+          2 | c WHERE v = 1; again WHERE v = 2
+          2 | (SELECT id, COUNT(*) v FROM c GROUP BY id) WHERE v = 1; (SELECT id, COUNT(*) v FROM again GROUP BY id) WHERE v > 1
+          2 | t WHERE id IN (SELECT id FROM dump); t WHERE NOT EXISTS (SELECT 1 FROM dump WHERE dump.id = t.id)
+          2 | dump; t WHERE NOT EXISTS (SELECT 1 FROM dump WHERE dump.id = t.id)
+          """)
+  void insertsAreMergedIfTheyReadOneInputSideBySide(int merged, String sources) {
+    String script =
+        """
+        CREATE TABLE c (id INT PRIMARY KEY NOT ENFORCED, v BIGINT)
+          WITH ('connector' = 'filesystem', 'path' = 'c', 'format' = 'debezium-json');
+        CREATE TABLE again WITH ('path' = 'c/') LIKE c;
+        CREATE TABLE other WITH ('path' = 'other') LIKE c;
+        CREATE TABLE live WITH ('path' = 'live', 'scan.after' = 'c') LIKE c;
+        CREATE TABLE resumed WITH ('scan.after' = 'c') LIKE c;
+        CREATE TABLE dump WITH ('path' = 'dump', 'scan.after' = 't') LIKE t;
+        """
+            + (";" + sources).replace(";", "; INSERT INTO ids SELECT id, v FROM ").substring(1);
+    var plan = Dataflow.of(SqlScript.of(TABLES + script).get(), Map.of()).plan(4, Map.of());
+
+    assertThat(plan.operators().stream().map(it -> it.name()).filter(it -> it.contains("merge")))
+        .containsExactlyElementsOf(merged == 0 ? List.of() : List.of("ids-merge-of-" + merged));
   }
 }

@@ -132,6 +132,37 @@ class UpsertOutputsTest {
     assertThat(code.onlyPassesRowsOn("o-filter")).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, 2, 'b' FROM placed p WHERE EXISTS (SELECT 1 FROM sent s WHERE s.id = p.id)",
+        "SELECT p.id, 2, 'b' FROM placed p JOIN sent s ON s.id = p.id",
+        "SELECT id, 2, 'b' FROM sent",
+        "SELECT DISTINCT id, 2, 'b' FROM sent UNION ALL SELECT id, 2, 'b' FROM sent WHERE id < 0"
+      })
+  void aRowThatMovesToAnAppendingInsertStays(String appending) {
+    for (String leaving :
+        List.of(
+            "FROM placed p WHERE NOT EXISTS (SELECT 1 FROM sent s WHERE s.id = p.id)",
+            "FROM placed p LEFT JOIN sent s ON s.id = p.id WHERE s.id IS NULL",
+            "FROM (SELECT id FROM placed EXCEPT SELECT id FROM sent) p")) {
+      String script =
+          TABLES.formatted(UPSERTS, UPSERTS)
+              + """
+              CREATE TABLE placed (id INT NOT NULL) WITH ('connector' = 'filesystem', 'path' = 'p', 'format' = 'csv');
+              CREATE TABLE sent WITH ('path' = 's') LIKE placed;
+              INSERT INTO o %s; INSERT INTO o SELECT p.id, 1, 'a' %s
+              """
+                  .formatted(appending, leaving);
+      try (var test = TestPipeline.of(SqlScript.of(script))) {
+        for (int id = 0; id < 10; id++) {
+          test.sendLines("placed", id + "\n").run().sendLines("sent", id + "\n");
+          assertThat(text(test.messages("o").getLast())).as(leaving).contains("\"n\":2");
+        }
+      }
+    }
+  }
+
   /** The first and last filters exclude each other, so their merge needs no second lane. */
   @Test
   void anUpgradeMayAddAndRemoveTheLanesOfAMerge() {

@@ -20,7 +20,7 @@ public final class WrittenTables {
     return table.options().get(SHARED) == null ? null : table.options().flag(SHARED);
   }
 
-  /** Whether two declarations are known to write the same table. */
+  /** Whether two declarations are known to be of the same table. */
   public static boolean areOne(Table a, Table b) {
     return placeOf(a).equals(placeOf(b));
   }
@@ -46,7 +46,14 @@ public final class WrittenTables {
               options.get("uri", ""),
               options.get("warehouse", ""),
               IcebergTables.nameOf(table, options));
-      case "filesystem" -> List.of(options.get("path", ""));
+      case "filesystem" -> List.of(options.get("path", "").replaceFirst("/+$", ""));
+      case "postgres-cdc" ->
+          List.of(
+              options.get("hostname", ""),
+              options.get("port", "5432"),
+              options.get("database-name", ""),
+              options.get("schema-name", "public"),
+              options.get("table-name", ""));
       case "url" -> List.of(options.get("url", ""));
       default -> List.of(table.name());
     };

@@ -1,0 +1,17 @@
+# The wrong INSERTs were merged
+
+**Found by** an independent tester, a model, in [the fix for divided tables](divided-tables-lose-or-keep-rows.md).
+
+**How it showed.**
+
+- One INSERT filtered an archive of changes, and another the live changes that followed it. A row that was deleted live came back with the archive's values. Release 0.7.0 was right.
+- With `EXISTS` in one INSERT and `NOT EXISTS` in the next, every row that moved between them was lost, as in 0.7.0.
+- So were half the rows of two totals over two declarations of one folder.
+
+**Cause.** All of a table's updating INSERTs were merged if two shared a declaration, or if any filtered a change stream. Appending ones never were, and an anti join did not count as updating.
+
+**Fix.** `MeetingInserts` groups the INSERTs that read one place, whatever it is called. Those whose keys come from inputs that follow each other are kept apart. An appending INSERT joins a group only through an input that gives a key, so that a dump is not merged for sharing a dimension. Its rows are put in order before the merge, where reading positions used to make up for the last shuffle. Beneath a union that can't be done, so those rows are also written directly.
+
+**Tests.** `SharedKeysTest.insertsAreMergedIfTheyReadOneInputSideBySide` and `UpsertOutputsTest.aRowThatMovesToAnAppendingInsertStays`.
+
+**Cost.** The merge keeps an appending INSERT's last row for each key. Two declarations count as one input only if they spell its place alike.
