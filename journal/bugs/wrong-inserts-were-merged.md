@@ -15,3 +15,5 @@
 **Tests.** `SharedKeysTest.insertsAreMergedIfTheyReadOneInputSideBySide` and `UpsertOutputsTest.aRowThatMovesToAnAppendingInsertStays`.
 
 **Cost.** The merge keeps an appending INSERT's last row for each key. Two declarations count as one input only if they spell its place alike.
+
+**Left.** The same tester found that [a dump and a keyed stream under one `UNION ALL`](../../faults/known/sql/union-with-a-dump-keeps-deleted-rows.sh) keep a deleted row, as in 0.7.0. The union's operator holds both rows, and shows the dump's when the stream retracts its own. To tell that from two branches that both give a key, it would have to store each row's branch. No fix was tried.

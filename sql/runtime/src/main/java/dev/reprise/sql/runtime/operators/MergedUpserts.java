@@ -9,7 +9,6 @@ import dev.reprise.api.StateField;
 import dev.reprise.api.TimerState;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.runtime.Weighted;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MergedUpserts<R extends Weighted<R>> {
   /** A key that has been quiet for so long is taken to have no row in an open epoch. */
-  private static final Duration QUIET = Duration.ofHours(1);
+  private static final long QUIET_MILLIS = 3_600_000;
 
   private static final StateField<TimerState<Boolean>> VACANCY =
       StateField.clockTimers("vacancy", Boolean.class);
@@ -122,7 +121,7 @@ public final class MergedUpserts<R extends Weighted<R>> {
     if (vacant && all.size() == 1) {
       all.clear();
     } else if (vacant && timed) {
-      state.get(VACANCY).set(true, System.currentTimeMillis() + QUIET.toMillis());
+      state.get(VACANCY).set(true, System.currentTimeMillis() + QUIET_MILLIS);
     } else if (timed && all.size() > 1) {
       state.get(VACANCY).clear();
     }
