@@ -33,7 +33,6 @@ public interface Scripted {
 
   /**
    * In a Parquet folder's expected columns, it follows a path once for each map that is read there.
-   * By itself, it says that the list has such marks.
    */
   String MAP_MARK = "\1";
 

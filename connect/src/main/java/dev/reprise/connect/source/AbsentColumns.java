@@ -79,10 +79,7 @@ final class AbsentColumns {
       };
     }
 
-    /**
-     * A script that reads a map as a row names its keys. Unless it marks its maps, a name counts as
-     * a key only if another follows it.
-     */
+    /** A script that reads a map as a row names a key, and then something within its value. */
     private boolean isBeneathKey(String map, RowSchema.Type values) {
       String key =
           expected.stream()
@@ -90,8 +87,7 @@ final class AbsentColumns {
               .min(Comparator.comparing(String::length))
               .orElse(null);
       return key == null
-          ? expected.contains(Scripted.MAP_MARK)
-              || expected.stream().anyMatch(it -> it.startsWith(path + "."))
+          ? expected.stream().anyMatch(it -> it.startsWith(path + "."))
           : isIn(key, values, 0);
     }
 

@@ -2,7 +2,6 @@ package dev.reprise.sql.compile.tables;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.api.internal.Scripted;
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
@@ -63,9 +62,8 @@ public final class TableReader {
         TableConnectors.nameOf(options).equals("datagen")
             ? new GeneratedSource(table, options, translation)
             : new FormattedSource(all, options, connector, translation);
-    boolean marksMaps =
-        connector.expectsFields(options) && translation.settings().follows(PlanRule.MAPS_ARE_MARKED);
-    List<String> paths =
+    boolean marksMaps = translation.settings().follows(PlanRule.MAPS_ARE_MARKED);
+    expected =
         all.stream()
             .filter(_ -> connector.expectsColumns())
             .flatMap(it -> it.columns().stream())
@@ -77,8 +75,6 @@ public final class TableReader {
                     ? NeededFields.by(all).names(new Field(it.name().text(), it.type()), marksMaps)
                     : Stream.of(it.name().text()))
             .toList();
-    expected =
-        marksMaps && !paths.isEmpty() ? PlanStep.concat(paths, List.of(Scripted.MAP_MARK)) : paths;
     String future = options.flag("scan.allow-future-times") ? ".allowFutureTimes()" : "";
     TableUrls.pass(options, "scan.after", order, "after");
     TableUrls.pass(options, "scan.continues", order, "continues");
