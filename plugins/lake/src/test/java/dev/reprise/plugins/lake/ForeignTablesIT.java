@@ -176,7 +176,8 @@ class ForeignTablesIT {
     assertThat(
             select(
                 "mm['a']['b'].buyer.id, m.k.buyer.id",
-                "mm MAP<STRING, MAP<STRING, ROW<buyer ROW<id INT>>>>, m ROW<k ROW<buyer ROW<id INT>>>"))
+                "mm MAP<STRING, MAP<STRING, ROW<buyer ROW<id INT>>>>, m ROW<k ROW<buyer ROW<id"
+                    + " INT>>>"))
         .containsExactly("[6, 6]");
     assertThat(select("mm.a.b.id", "mm ROW<a ROW<b ROW<id INT>>>")).containsExactly("[5]");
     assertThat(select("mm['a'].b.id", "mm MAP<STRING, ROW<b ROW<id INT>>>")).containsExactly("[5]");

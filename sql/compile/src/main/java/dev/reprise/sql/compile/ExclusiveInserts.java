@@ -40,7 +40,8 @@ record ExclusiveInserts(StepIdentities identities) {
     return first.key != null
         && first.sources(key).containsAll(first.key)
         && all.stream()
-            .allMatch(it -> it.base.equals(first.base) && it.sources(key).equals(first.sources(key)))
+            .allMatch(
+                it -> it.base.equals(first.base) && it.sources(key).equals(first.sources(key)))
         && IntStream.range(0, all.size())
             .allMatch(i ->
                 all.subList(0, i).stream()

@@ -49,7 +49,10 @@ class MergedInsertsModelTest {
     public void define(Pipeline pipeline) {
       var numbers = new MergedUpserts.Numbers<Row>(Row::insert, Row::lane, Row::inLane);
       new MergedUpserts<>(Row.class, numbers, true, null)
-          .of(pipeline.read("changes", Row.class).untimed().keyBy(_ -> "key"), "merge", StateTtl.NONE)
+          .of(
+              pipeline.read("changes", Row.class).untimed().keyBy(_ -> "key"),
+              "merge",
+              StateTtl.NONE)
           .writeTo("lanes");
     }
   }

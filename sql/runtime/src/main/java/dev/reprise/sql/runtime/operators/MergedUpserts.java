@@ -130,7 +130,8 @@ public final class MergedUpserts<R extends Weighted<R>> {
 
   /** Changes a key's entries, and returns what its lanes must say. */
   private List<R> apply(R change, @Nullable R own, List<R> all) {
-    R replaced = own == null && !all.isEmpty() && all.getFirst().weight() < 0 ? all.getFirst() : own;
+    R replaced =
+        own == null && !all.isEmpty() && all.getFirst().weight() < 0 ? all.getFirst() : own;
     int lane = replaced == null ? all.size() : laneOf(replaced);
     all.removeIf(it -> laneOf(it) == lane);
     List<R> sent = new ArrayList<>();
