@@ -3,6 +3,7 @@ package dev.reprise.sql.compile.tables;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.internal.PlanRule;
+import dev.reprise.api.internal.Scripted;
 import dev.reprise.sql.compile.code.JavaSource;
 import dev.reprise.sql.compile.code.JavaValue;
 import dev.reprise.sql.compile.code.RowClass;
