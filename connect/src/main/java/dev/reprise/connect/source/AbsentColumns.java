@@ -84,7 +84,7 @@ final class AbsentColumns {
       String key =
           expected.stream()
               .filter(it -> it.startsWith(map + ".") && path.startsWith(it + "."))
-              .min(Comparator.comparing(String::length))
+              .min(Comparator.comparingInt(String::length))
               .orElse(null);
       return key == null
           ? expected.stream().anyMatch(it -> it.startsWith(path + "."))

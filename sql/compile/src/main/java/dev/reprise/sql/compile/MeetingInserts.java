@@ -45,7 +45,7 @@ record MeetingInserts(List<Table> inputs) {
       return false;
     }
     // An appended row never leaves, so a dump is not merged for sharing a dimension.
-    return LeavingRows.mayUpdate(a.query()) && LeavingRows.mayUpdate(b.query())
+    return (LeavingRows.mayUpdate(a.query()) && LeavingRows.mayUpdate(b.query()))
         ? overlap(ofA, ofB)
         : overlap(keysOfA, ofB) || overlap(ofA, keysOfB);
   }

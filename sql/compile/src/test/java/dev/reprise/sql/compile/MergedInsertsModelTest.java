@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,7 +63,7 @@ class MergedInsertsModelTest {
   void theLastRowReadWinsAndNoneIsLost(int inserts) {
     var random = new Random(inserts);
     Map<Integer, Row> live = new TreeMap<>();
-    @Nullable Row table = null;
+    Row table = null;
     int read = 0;
     int seen = 0;
     try (var test = TestPipeline.of(Merge::new).seed(inserts)) {
@@ -90,7 +89,7 @@ class MergedInsertsModelTest {
         }
         assertThat(lanes.keySet()).allMatch(it -> it < inserts);
         Entrant winner =
-            lanes.values().stream().max(Comparator.comparing(Entrant::position)).orElse(null);
+            lanes.values().stream().max(Comparator.comparingInt(Entrant::position)).orElse(null);
         if (winner != null) {
           table = winner.row.weight > 0 ? winner.row.inLane(0) : null;
         }
