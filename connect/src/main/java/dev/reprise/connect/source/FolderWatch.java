@@ -401,7 +401,7 @@ final class FolderWatch {
           started
               ? List.of()
               : Stream.concat(
-                      deleted.files(),
+                      departed(),
                       open.values().stream()
                           .map(it ->
                               new FileRead(
@@ -428,6 +428,14 @@ final class FolderWatch {
       lister.start();
       patrol.start();
     }
+  }
+
+  /**
+   * The files that have left their names. A log that is being read on comes first, so that a stop
+   * names its partition even if that has read nothing yet.
+   */
+  private Stream<FileRead> departed() {
+    return Stream.concat(rotated.places(), deleted.files());
   }
 
   private boolean seeksAnyAtFirst() {
@@ -544,8 +552,7 @@ final class FolderWatch {
           .check(seen, owns, answers, copiesMayBeBatches());
     }
     if (archives != null) {
-      archives.check(
-          listing, deleted.files(), named.size() < open.size() || rotated.readsRemains());
+      archives.check(listing, departed(), named.size() < open.size() || rotated.readsRemains());
     }
     if (round == 1) {
       formerNames.recall(listing);

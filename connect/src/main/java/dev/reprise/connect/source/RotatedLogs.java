@@ -80,6 +80,11 @@ final class RotatedLogs {
     return open.values().stream().map(it -> it.read);
   }
 
+  /** How far each open partition has been read. */
+  Stream<FileRead> places() {
+    return open.values().stream().map(it -> place(it.name, it.read, it.linesRead));
+  }
+
   boolean mayNeed(FileId id) {
     return open.containsKey(id) || resting.contains(id);
   }

@@ -628,6 +628,39 @@ class RotatedLogTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1, false", "1, 1, false", "2, 3, false", "2, 1, true"})
+  void soIsThatOfOneThatWasBeingReadOnAfterItsRotation(int readOn, int tasks, boolean hasBadLink)
+      throws IOException {
+    try (var run = follow("1\n", "rotated")) {
+      write("app.log", "2\n3\n4\n");
+      rotate("app.log.1", "5\n");
+      var task = run.commit().tasks.getFirst();
+      for (int partition : task.partitions()) {
+        for (int line = 0; line < readOn; line++) {
+          var _ = task.read(partition, 1);
+        }
+      }
+      run.commit();
+      compress("app.log.1", "app.log.1.gz");
+      Path link = in.resolve("loop.log");
+      if (hasBadLink) {
+        Files.createSymbolicLink(link, link);
+      }
+      String stop = catchThrowable(run.start(tasks)::readAll).getMessage();
+      assertThat(stop).contains("app.log.1.gz", "first %d bytes".formatted(2 + 2 * readOn));
+
+      Files.deleteIfExists(link);
+      stop = catchThrowable(run.start(tasks)::readAll).getMessage();
+      write("rest.log", "2\n3\n4\n".substring(2 * readOn));
+      Files.delete(in.resolve("app.log.1.gz"));
+      run.url += "&" + stop.replaceFirst(".*(lost=\\S+).*", "$1");
+      assertThat(run.start(2).readAll().commit().committed)
+          .containsExactlyInAnyOrder("1", "2", "3", "4", "5");
+      assertThat(run.problem()).isEmpty();
+    }
+  }
+
   @Test
   void itsRowsBehindAnOpenQuoteHoldTheWatermark() throws IOException {
     try (var run = follow("", "rotated")) {
