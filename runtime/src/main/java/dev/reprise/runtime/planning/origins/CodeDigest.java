@@ -21,6 +21,7 @@ import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.lang.reflect.Member;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.nio.Buffer;
@@ -154,6 +155,11 @@ final class CodeDigest {
       }
       case TableHandle<?, ?> it -> write(it.name());
       case Object it when isConstant(it) -> write(it.getClass().getName() + " " + it);
+      case Object it when it.getClass().getName().equals("dev.reprise.flink.FlinkJob") ->
+          // Its functions may read those, and its other fields lead to the whole graph.
+          Bytecode.fieldsOf(it.getClass()).stream()
+              .filter(field -> field.getName().equals("parameters"))
+              .forEach(field -> value(Bytecode.valueOf(field, it)));
       case Object it when !belongsToTheGraph(it) -> write(number(it, held));
       default -> {}
     }
@@ -180,8 +186,7 @@ final class CodeDigest {
     return isTheEngines
         || value instanceof FusedStep
         || value instanceof Codec
-        || value instanceof ClassLoader
-        || type.getName().equals("dev.reprise.flink.FlinkJob");
+        || value instanceof ClassLoader;
   }
 
   private <T> int number(T thing, List<T> queue) {
@@ -238,7 +243,7 @@ final class CodeDigest {
       // A value such as a URI says all in its text, where a formatter leaves out its zone.
       if (byIdentity
           || value instanceof Buffer
-          || !(value instanceof Comparable || value instanceof Number)) {
+          || !(value instanceof Comparable || value instanceof Number || value instanceof Member)) {
         addDefinition();
       }
     }
@@ -431,7 +436,7 @@ final class CodeDigest {
     if (!isOfLibrary(user) && !user.getName().startsWith("org.apache.flink.")) {
       texts.append(version.additions.noticedBy(declared, name, type));
     }
-    if (declared == Pipeline.class) {
+    if (declared == Pipeline.class && name.equals("parameter")) {
       write(version.parameters);
     } else if (name.startsWith("getResource") || name.equals("getBundle")) {
       write(version.resources);

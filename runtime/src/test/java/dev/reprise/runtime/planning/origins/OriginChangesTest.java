@@ -128,6 +128,22 @@ class OriginChangesTest {
     assertThat(OPERATORS).noneMatch(with("fee")::mayChangeKeysOf);
   }
 
+  /** The host of a Flink function does both. */
+  @ParameterizedTest
+  @CsvSource({"held", "p.clock().millis()"})
+  void noParameterCountsWhereAFunctionOnlyHoldsAMethodOrReadsTheClock(String used) throws IOException {
+    Path jar =
+        jarOf(
+            PROGRAM
+                .replace("var sales =", "var held = Runnable.class.getMethods()[0]; var sales =")
+                .replace("it.tags().getFirst()", "it.tags().getFirst() + " + used));
+    OriginChanges changes =
+        OriginChanges.between(
+            new OriginChanges.Program(jar, Map.of()),
+            new OriginChanges.Program(jar, Map.of("fee", "3")));
+    assertThat(requireNonNull(changes).mayChangeKeysOf("tag")).isFalse();
+  }
+
   @Test
   void aFixOfTheLastFunctionLeavesAllBeforeItAsItWas() throws IOException {
     OriginChanges changes = edited("s.orElse(0L) + 1", "\n\ns.orElse(0L) + 2");
