@@ -18,6 +18,8 @@ import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Entry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -82,6 +84,35 @@ class KeyedCorrectionsTest {
       return Stream.of((fixed ? step.fix : step.bug).split(" "))
           .filter(it -> !it.isEmpty())
           .map(it -> new Row(keyOf(step, it.charAt(0)), it.charAt(1) - '0'));
+    }
+  }
+
+  /** Each number's timer writes its group's key. The fix leaves out the group's latest. */
+  public static final class Alarms extends Bank {
+    @Override
+    public void define(Pipeline pipeline) {
+      boolean fixed = Boolean.parseBoolean(pipeline.parameter("fixed", "false"));
+      var rows =
+          pipeline
+              .read("in", Integer.class)
+              .eventTime(it -> it, Duration.ofSeconds(1))
+              .filter(it -> it < 100)
+              .keyBy(Integer.class, it -> it)
+              .process(
+                  "ledger",
+                  Long.class,
+                  Script.Row.class,
+                  (it, state, _) -> state.wakeAt(it),
+                  (it, _, out) -> {
+                    if (!fixed || it % 10 < 9) {
+                      out.emit(new Script.Row("g" + it / 10, it % 10));
+                    }
+                  });
+      rows.writeTo(
+          "posted",
+          Format.envelope(
+              Format.csv().withoutHeader(), (Script.Row it, Envelope to) -> to.key(it.key)));
+      Stream.of("large", "running", "turnover").forEach(rows.filter(_ -> false)::writeTo);
     }
   }
 
@@ -212,6 +243,22 @@ class KeyedCorrectionsTest {
       commit(run, List.of(new Script.Step("", "A9 B9 C9 D9 E9 F9 G9 H9", "")));
       assertThat(attempt(run.stop(), 2).unverified()).isEmpty();
       check(2);
+    }
+  }
+
+  @Test
+  void ofSeveralTasksTimersTheLatestGivesAKeysValue() throws Exception {
+    Path file = Files.createDirectory(dir.resolve("numbers")).resolve("a");
+    Files.write(file, IntStream.range(0, 100).mapToObj(it -> "" + (99 - it)).toList());
+    try (var run = new Recording(dir, 1)) {
+      run.use(Alarms.class, Map.of("in", file.getParent() + "?follow=true&idle=never"))
+          .start(3, Set.of("in", "ledger"))
+          .awaitEvents(200);
+      Files.writeString(file, "5000\n", StandardOpenOption.APPEND);
+      run.awaitEvents(301).commitAfter(0).stop();
+
+      assertThat(attempt(run, 1).unverified()).isEmpty();
+      assertThat(upserted(List.of(), only("add")).values()).hasSize(10).containsOnly(8);
     }
   }
 

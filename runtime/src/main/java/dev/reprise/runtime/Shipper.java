@@ -13,9 +13,11 @@ import dev.reprise.connect.sink.Stager;
 import dev.reprise.connect.sink.TaskOutput;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.SharedKeys;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.output.ReadingOrder;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.host.Beats;
@@ -34,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +149,13 @@ final class Shipper {
         KeyPositions keys =
             output.keyPositions(sink.port.target(), requireNonNullElse(url, ""), sink.stager);
         ByteWriter lines = outbox.buffer(sink.route);
-        outbox.afterEachLine(sink.route, start -> keys.add(lines, start, runner.readingPosition()));
+        LongSupplier timer =
+            Rule.LATEST_TIMER.isIn(runner.owner.assignment.level())
+                    && SharedKeys.isSoleWriter(plan, runner.self.operator(), sink.port.target())
+                ? outbox::timer
+                : () -> ReadingOrder.NO_TIMER;
+        outbox.afterEachLine(
+            sink.route, start -> keys.add(lines, start, runner.readingPosition(), timer.getAsLong()));
       }
     }
   }

@@ -68,6 +68,9 @@ final class SourceRunner extends TaskRunner {
   private static final long DISCOVERY_NANOS = 250_000_000;
   private static final long LONGEST_LISTING_NANOS = 2_000_000_000;
 
+  /** Only reading uses a grace up, and whatever stops that may be waiting for a barrier. */
+  private static final long LONGEST_QUIET_NANOS = 2 * Logic.GRACE_MILLIS * 1_000_000;
+
   /** Any lock that the task waits for may use up the wake-up that came with a barrier. */
   private static final long ENDED_POLL_NANOS = 500_000_000;
 
@@ -117,6 +120,9 @@ final class SourceRunner extends TaskRunner {
   private long readUntil = System.nanoTime();
 
   private boolean discovered;
+
+  /** Until when it may say nothing, as {@link IdleAtRestart} explains. */
+  private long quietUntil = System.nanoTime();
 
   /** Whether the last step ended a round of the partitions. */
   private boolean readAll;
@@ -278,6 +284,13 @@ final class SourceRunner extends TaskRunner {
       task.refuseToBeLateFor(inputsWatermark(timely));
       task.judgeLeaps(restored(), this::lastCommit, this::lastCrash);
     }
+    long own = intake.start().stream().filter(it -> !it.ended()).count();
+    if (handover == null
+        && intake.awaitsNews()
+        && IdleAtRestart.mustKeepQuiet(
+            dataflow, plan, name, own, outset.snapshots(), owner.assignment.level())) {
+      quietUntil = System.nanoTime() + LONGEST_QUIET_NANOS;
+    }
     taskEffects.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
     return task;
   }
@@ -416,7 +429,7 @@ final class SourceRunner extends TaskRunner {
       shipper.sayAtLeast(onceIdle);
     }
     // Consumers take a task's first word for whether it has a partition.
-    boolean early = (!bounded && !discovered) || (now - readUntil < 0 && behind());
+    boolean early = (!bounded && !discovered) || !knowsItsInput() || (now - readUntil < 0 && behind());
     Barrier barrier =
         early || barriers.isEmpty() || intake.barrierMustWait() ? null : barriers.poll();
     long listingNanos = barrier == null ? 0 : System.nanoTime() - now;
@@ -564,6 +577,14 @@ final class SourceRunner extends TaskRunner {
       hurriedEpoch = openEpoch;
       owner.report(new Report.BarrierWanted(openEpoch));
     }
+  }
+
+  @Override
+  boolean knowsItsInput() {
+    return shipper.hasSpoken()
+        || !intake.awaitsNews()
+        || coordination.waits()
+        || System.nanoTime() - quietUntil >= 0;
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.fixtures.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,14 +18,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * One ordered partition gives all its timeouts beside a second input that has ended or is empty,
+ * One ordered partition gives all its timeouts beside a second input that has ended or is idle,
  * through restarts and moves. After a restart, one of that input's operators opens only once the
  * first records have been read. {@code -Dseeds=N} tries more.
  */
@@ -40,7 +44,12 @@ class RestartedStampsModelTest {
     ENDED_UNION,
     ENDED_UNION_BEFORE_A_STEP,
     IDLE_UNION,
-    IDLE_BEHIND_AN_OPERATOR
+    IDLE_BEHIND_AN_OPERATOR,
+    // From here on, the second input has a partition.
+    IDLE_FILE_UNION,
+    IDLE_EMPTY_FILE_UNION,
+    IDLE_FILE_BEHIND_AN_OPERATOR,
+    IDLE_FILE_TABLE
   }
 
   private static final class Watch implements PipelineDefinition {
@@ -66,12 +75,12 @@ class RestartedStampsModelTest {
       Flow<Ping> other = pipeline.read("other", Ping.class).eventTime(Ping::ts, Duration.ZERO);
       KeyedFlow<Long, Ping> keyed =
           switch (second) {
-            case ENDED_TABLE -> byDevice(pings).reading(table(other));
+            case ENDED_TABLE, IDLE_FILE_TABLE -> byDevice(pings).reading(table(other));
             case ENDED_TABLE_OF_A_STEP -> byDevice(pings.reading("step", table(other)));
-            case ENDED_UNION, IDLE_UNION -> byDevice(pings.union(other.filter(_ -> false)));
+            case ENDED_UNION, IDLE_UNION, IDLE_FILE_UNION, IDLE_EMPTY_FILE_UNION -> byDevice(pings.union(other.filter(_ -> false)));
             case ENDED_UNION_BEFORE_A_STEP ->
                 byDevice(pings.union(other.filter(_ -> false)).operator("step"));
-            case IDLE_BEHIND_AN_OPERATOR ->
+            case IDLE_BEHIND_AN_OPERATOR, IDLE_FILE_BEHIND_AN_OPERATOR ->
                 byDevice(pings.union(byDevice(other).operator("latest").filter(_ -> false)));
           };
       keyed
@@ -106,33 +115,96 @@ class RestartedStampsModelTest {
   @MethodSource("seeds")
   void noTimeoutIsLost(long seed) throws Exception {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
-    var watch = new Watch(Second.values()[(int) (seed % Second.values().length)]);
+    var watch = new Watch(Second.values()[(int) (seed % Second.IDLE_FILE_UNION.ordinal())]);
+    restartTwice(watch, random, random.nextInt(3) == 0 ? seed : null);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*FILE.*")
+  void norBesideAPartitionThatWasIdle(Second second) throws Exception {
+    restartTwice(new Watch(second), new Random(second.ordinal() * 0x9E3779B97F4A7C15L), null);
+  }
+
+  /** The pings come while the idle partition's task is between two nodes. */
+  @Test
+  void norShouldAnyBeWhileAnIdlePartitionMoves() throws Exception {
+    var watch = new Watch(Second.IDLE_FILE_UNION);
+    try (var run = begin(watch)) {
+      run.moving(1).start(1).moves().choice = places -> places;
+      commitUpToTheSecondInputsRest(run, true);
+      commitUpToTheLastPing(run);
+      int task = run.plan.tasks("other").getFirst().id();
+      run.moves().choice =
+          places -> {
+            List<Integer> next = new ArrayList<>(places);
+            next.set(task, 1 - places.get(task));
+            return next;
+          };
+      watch.slowOperator = "other";
+      watch.mayOpen = new CountDownLatch(1);
+      var away = new CompletableFuture<Void>();
+      run.moves().beforeTakeOver = () -> away.complete(null);
+      run.onceInjected =
+          () -> {
+            try {
+              run.until("the move", away::isDone);
+              ping(dir.resolve("in/a"), new Random(1));
+              run.until("the pings", () -> run.gauges().getLast().events() > PINGS);
+            } catch (Exception e) {
+              throw new IllegalStateException(e);
+            } finally {
+              watch.mayOpen.countDown();
+            }
+          };
+      run.commit();
+      run.onceInjected = () -> {};
+      run.moves().choice = places -> places;
+      commitUpToTheLastPing(run);
+
+      assertThat(run.committed.get("out")).isSubsetOf(expected);
+      KnownBug.breaks(() -> assertThat(run.committed.get("out")).hasSameSizeAs(expected));
+    }
+  }
+
+  private LocalPipeline begin(Watch watch) throws Exception {
     boolean idles = watch.second.name().startsWith("IDLE");
     Path in = Files.createDirectory(dir.resolve("in"));
     Path other = Files.createDirectory(dir.resolve("other"));
     Files.writeString(in.resolve("a"), line(0, time));
     timers.put(0L, time + TIMEOUT);
-    if (!idles) {
+    if (watch.second == Second.IDLE_EMPTY_FILE_UNION) {
+      Files.createFile(other.resolve("a"));
+    } else if (!idles || watch.second.name().contains("FILE")) {
       Files.writeString(other.resolve("a"), line(0, 500));
     }
-    try (var run = new LocalPipeline(watch, in + "?follow=true&idle=never")) {
-      run.otherInputs.put("other", other + (idles ? "?follow=true" : ""));
-      if (random.nextInt(3) == 0) {
-        run.moving(seed);
+    var run = new LocalPipeline(watch, in + "?follow=true&idle=never");
+    run.otherInputs.put("other", other + (idles ? "?follow=true&idle=200ms" : ""));
+    return run;
+  }
+
+  private static void commitUpToTheSecondInputsRest(LocalPipeline run, boolean idles)
+      throws Exception {
+    run.until(
+        "the end of the second input",
+        () -> {
+          run.commit();
+          return run.snapshots.stream()
+              .filter(it -> List.of("other", "latest", "table").contains(it.operator()))
+              .allMatch(it -> it.drained() || (idles && it.idleUpTo() != null));
+        });
+  }
+
+  private void restartTwice(Watch watch, Random random, Long seedOfMoves) throws Exception {
+    try (var run = begin(watch)) {
+      if (seedOfMoves != null) {
+        run.moving(seedOfMoves);
       }
-      run.start(2 + random.nextInt(2))
-          .until(
-              "the end of the second input",
-              () -> {
-                run.commit();
-                return run.snapshots.stream()
-                    .filter(it -> List.of("other", "latest", "table").contains(it.operator()))
-                    .allMatch(it -> it.drained() || (idles && it.idleUpTo() != null));
-              });
+      run.start(2 + random.nextInt(2));
+      commitUpToTheSecondInputsRest(run, watch.second.name().startsWith("IDLE"));
       commitUpToTheLastPing(run);
       for (int restarts = 0; restarts < 2; restarts++) {
         run.stopAtTheCommit();
-        ping(in.resolve("a"), random);
+        ping(dir.resolve("in/a"), random);
         List<String> slow =
             run.plan.operators().stream()
                 .map(it -> it.name())

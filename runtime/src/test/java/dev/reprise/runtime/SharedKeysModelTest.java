@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
+import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.RowSchema;
@@ -321,7 +322,7 @@ class SharedKeysModelTest {
 
   /** With one task the timers fire in order of time, so that of the first record comes last. */
   @Test
-  void theLatestOfSeveralTasksTimersShouldWin(@TempDir Path in) throws Exception {
+  void theLatestOfSeveralTasksTimersWins(@TempDir Path in) throws Exception {
     PipelineDefinition delayed =
         pipeline ->
             pipeline
@@ -343,8 +344,62 @@ class SharedKeysModelTest {
       run.commit();
       publish(run);
     }
+    for (Place place : List.of(table, topic, rewound)) {
+      assertThat(place.values).containsExactly(Map.entry("k", new Row("k", 0, false)));
+    }
+  }
+
+  /** Each record sets a timer for its own value, whose row has the key. */
+  private static Flow<Row> atTheirTimes(Pipeline pipeline, Duration delay) {
+    return pipeline
+        .read("in", Integer.class)
+        .eventTime(it -> it, delay)
+        .keyBy(Integer.class, it -> it)
+        .process(
+            "wait",
+            Long.class,
+            Row.class,
+            (it, state, _) -> state.wakeAt(it),
+            (key, _, out) -> out.emit(new Row("k", key, false)));
+  }
+
+  /** Such a timer fires at once, and so after later ones that have fired already. */
+  @Test
+  void aTimerForATimeThatHasPassedGoesByWhenItWasRead(@TempDir Path in) throws Exception {
+    PipelineDefinition definition =
+        pipeline -> atTheirTimes(pipeline, Duration.ZERO).writeTo("out", Format.<Row>rows().key("key"));
+    Path file =
+        Files.write(in.resolve("p"), IntStream.range(100, 121).mapToObj(it -> "" + it).toList());
+    try (var run = new LocalPipeline(definition, in + "?follow=true&idle=never")) {
+      run.output = URL;
+      run.start(4);
+      run.until(
+          "twenty timers on time",
+          () -> run.gauges().getLast().events() == 41 && run.gauges().getLast().watermark() == 119);
+      Files.write(file, List.of("5"), StandardOpenOption.APPEND);
+      run.until("the late one", () -> run.gauges().getLast().events() == 43);
+      run.commit();
+      publish(run);
+    }
+    assertThat(table.values).containsExactly(Map.entry("k", new Row("k", 5, false)));
+  }
+
+  /** With one task the timers fire once all has been read, so that of 19 comes last. */
+  @Test
+  void theLatestTimerShouldWinThroughAFurtherOperator(@TempDir Path in) throws Exception {
+    PipelineDefinition definition =
+        pipeline ->
+            atTheirTimes(pipeline, Duration.ofSeconds(1)).operator("next").writeTo("out", Format.<Row>rows().key("key"));
+    Files.write(in.resolve("p"), IntStream.range(0, 20).mapToObj(it -> "" + (19 - it)).toList());
+    try (var run = new LocalPipeline(definition, in.toString())) {
+      run.output = URL;
+      run.start(4);
+      run.until("all is read", run::isDrained);
+      run.commit();
+      publish(run);
+    }
     assertThat(table.values).containsOnlyKeys("k");
-    KnownBug.breaks(() -> assertThat(table.values).containsValue(new Row("k", 0, false)));
+    KnownBug.breaks(() -> assertThat(table.values).containsValue(new Row("k", 19, false)));
   }
 
   private static List<Write> draw(Random random, Path folder) throws IOException {

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ class WakingBehindAStepTest {
 
   @TempDir Path in;
 
+  private volatile BooleanSupplier wordHasArrived = () -> true;
   private final CompletableFuture<Void> aheadIsRead = new CompletableFuture<>();
   private final CompletableFuture<Void> behindIsRead = new CompletableFuture<>();
   private final CompletableFuture<Void> cameThrough = new CompletableFuture<>();
@@ -44,6 +47,10 @@ class WakingBehindAStepTest {
     } else if (tick.ts() == AHEAD + 2) {
       cameThrough.join();
     } else {
+      // No other node knows of the waking until word has come, and this signal would overtake it.
+      while (!wordHasArrived.getAsBoolean()) {
+        LockSupport.parkNanos(1_000_000);
+      }
       behindIsRead.complete(null);
     }
     return 1;
@@ -89,14 +96,14 @@ class WakingBehindAStepTest {
     try (var run = new LocalPipeline(definition, in + "?follow=true&idle=never").start(2)) {
       if (MovingCluster.askedFor() != null) {
         // A reader that moves waits for the commit, which the other reader's wait would prevent.
-        // And word from another node could be overtaken on its way. So both stay on one node.
         UnaryOperator<List<Integer>> atRandom = run.moves().choice;
         run.moves().choice =
             now ->
                 Stream.concat(
-                        Stream.of(now.getFirst(), now.getFirst()),
+                        now.stream().limit(2),
                         atRandom.apply(now).stream().skip(2))
                     .toList();
+        wordHasArrived = run.moves()::isStill;
       }
       run.commit();
       Files.write(
@@ -113,6 +120,7 @@ class WakingBehindAStepTest {
       }
       assertThat(run.late).isZero();
     } finally {
+      wordHasArrived = () -> true;
       behindIsRead.complete(null);
       cameThrough.complete(null);
     }

@@ -76,7 +76,7 @@ public final class EpochOrder {
         KeyContest.among(taker ->
             positions.forEach((writer, _, it) -> {
               if (spelt.rowOf(it.key) < 0) {
-                taker.row(writer, it.turn, it.key, it.position);
+                taker.row(writer, it.turn, it.key, it.position, it.timer);
               }
             }));
     if (contest.isContested()) {

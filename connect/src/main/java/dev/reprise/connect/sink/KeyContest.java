@@ -1,5 +1,6 @@
 package dev.reprise.connect.sink;
 
+import dev.reprise.engine.output.ReadingOrder;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -7,7 +8,8 @@ import java.util.Map;
 
 /**
  * Decides the keys that several tasks wrote in one epoch. Each task's last row for a key competes,
- * and the one with the highest reading position wins. Of equals, the later task's wins.
+ * and the one with the highest reading position wins, but of two timers' rows the later timer's.
+ * Of equals, the later task's wins.
  *
  * <p>Its memory is bounded. If the keys don't fit, it goes through the rows again for each range of
  * their hashes.
@@ -26,17 +28,20 @@ public final class KeyContest {
      * @param writer a number for the task, from 0
      * @param turn higher for a row that the task wrote later
      * @param key a hash of 64 bits
+     * @param timer the time of the timer that wrote it, or {@link ReadingOrder#NO_TIMER}
      */
-    void row(int writer, int turn, long key, long position);
+    void row(int writer, int turn, long key, long position, long timer);
   }
 
   // A slot of the table. A row is its writer plus one, and then its turn, so 0 is none.
   private static final int KEY = 0;
   private static final int LAST = 1;
   private static final int LAST_POSITION = 2;
-  private static final int BEST = 3;
-  private static final int BEST_POSITION = 4;
-  private static final int WIDTH = 5;
+  private static final int LAST_TIMER = 3;
+  private static final int BEST = 4;
+  private static final int BEST_POSITION = 5;
+  private static final int BEST_TIMER = 6;
+  private static final int WIDTH = 7;
 
   private static final int FIRST_SLOTS = 64;
   private static final int SPLIT_BITS = 2;
@@ -91,9 +96,9 @@ public final class KeyContest {
     table = new long[FIRST_SLOTS * WIDTH];
     keys = 0;
     overflowed = false;
-    entrants.giveTo((writer, turn, key, position) -> {
+    entrants.giveTo((writer, turn, key, position, timer) -> {
       if ((key & mask) == range && !overflowed) {
-        enter(key, (writer + 1L) << Integer.SIZE | turn, position);
+        enter(key, (writer + 1L) << Integer.SIZE | turn, position, timer);
       }
     });
     if (overflowed) {
@@ -111,17 +116,19 @@ public final class KeyContest {
     }
   }
 
-  private void enter(long key, long row, long position) {
+  private void enter(long key, long row, long position, long timer) {
     int at = find(key);
     long last = table[at + LAST];
     if (last != 0 && writerOf(last) != writerOf(row) && !isBeaten(at)) {
       table[at + BEST] = last;
       table[at + BEST_POSITION] = table[at + LAST_POSITION];
+      table[at + BEST_TIMER] = table[at + LAST_TIMER];
     }
     if (row > last) {
       table[at + KEY] = key;
       table[at + LAST] = row;
       table[at + LAST_POSITION] = position;
+      table[at + LAST_TIMER] = timer;
     }
     if (last == 0 && ++keys > table.length / WIDTH / 4 * 3) {
       grow();
@@ -129,7 +136,11 @@ public final class KeyContest {
   }
 
   private boolean isBeaten(int at) {
-    return table[at + BEST] != 0 && table[at + BEST_POSITION] > table[at + LAST_POSITION];
+    long best = table[at + BEST_TIMER];
+    long last = table[at + LAST_TIMER];
+    boolean byTime = best != last && best != ReadingOrder.NO_TIMER && last != ReadingOrder.NO_TIMER;
+    return table[at + BEST] != 0
+        && (byTime ? best > last : table[at + BEST_POSITION] > table[at + LAST_POSITION]);
   }
 
   private static int writerOf(long row) {

@@ -6,6 +6,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.engine.output.ReadingOrder;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.function.IntSupplier;
@@ -18,12 +19,16 @@ import java.util.function.IntSupplier;
  * <pre>
  * positions = for each such line: key's hash: 8 bytes | 2 * line + 1 if it deletes: varint
  *                                 | turn: varint | reading position: zigzag
+ *                                 | timer's time, if 2^31 was added to the turn: zigzag
  * </pre>
  *
  * <p>The line counts the part's lines, and the turn all that the task wrote to the output in the
- * epoch. Those and the position are differences from the entry before.
+ * epoch. Those, the position and the time are differences from the entry before. The time is there
+ * only where it changes, and only from feature level 8.
  */
 public final class KeyPositions {
+  private static final long NEW_TIMER = 1L << 31;
+
   private final IntSupplier turns;
   private final boolean keepsAll;
   private final ByteReader in = new ByteReader();
@@ -38,10 +43,10 @@ public final class KeyPositions {
   }
 
   /** Notes the part's next line, which starts there and ends the buffer. */
-  public void add(ByteWriter buffer, int start, long position) {
+  public void add(ByteWriter buffer, int start, long position, long timer) {
     Bytes key = message.read(in.reset(buffer.array(), start, buffer.size())).key();
     if (key != null) {
-      all.add(hashOf(key), message.isTombstone(), lines, turns.getAsInt(), position);
+      all.add(hashOf(key), message.isTombstone(), lines, turns.getAsInt(), position, timer);
     }
     lines++;
   }
@@ -64,7 +69,7 @@ public final class KeyPositions {
     var each = new Cursor(entries);
     for (int index = 0; each.next(); index++) {
       if (kept.get(index)) {
-        last.add(each.key, each.deletes, each.line, each.turn, each.position);
+        last.add(each.key, each.deletes, each.line, each.turn, each.position, each.timer);
       }
     }
     return ByteBuffer.wrap(last.out.toArray());
@@ -98,12 +103,17 @@ public final class KeyPositions {
     private int lastLine;
     private int lastTurn;
     private long lastPosition;
+    private long lastTimer = ReadingOrder.NO_TIMER;
 
-    void add(long key, boolean deletes, int line, int turn, long position) {
+    void add(long key, boolean deletes, int line, int turn, long position, long timer) {
       out.writeFixedLong(key);
       out.writeVarint(2L * (line - lastLine) + (deletes ? 1 : 0));
-      out.writeVarint(turn - lastTurn);
+      out.writeVarint((turn - lastTurn) | (timer == lastTimer ? 0 : NEW_TIMER));
       out.writeZigzag(position - lastPosition);
+      if (timer != lastTimer) {
+        out.writeZigzag(timer - lastTimer);
+        lastTimer = timer;
+      }
       lastLine = line;
       lastTurn = turn;
       lastPosition = position;
@@ -119,6 +129,7 @@ public final class KeyPositions {
     int line;
     int turn;
     long position;
+    long timer = ReadingOrder.NO_TIMER;
 
     Cursor(Bytes entries) {
       in = new ByteReader().reset(entries.array(), entries.from(), entries.to());
@@ -132,8 +143,12 @@ public final class KeyPositions {
       long step = in.readVarint();
       deletes = (step & 1) != 0;
       line += (int) (step >>> 1);
-      turn += (int) in.readVarint();
+      long turns = in.readVarint();
+      turn += (int) (turns & ~NEW_TIMER);
       position += in.readZigzag();
+      if ((turns & NEW_TIMER) != 0) {
+        timer += in.readZigzag();
+      }
       return true;
     }
   }

@@ -420,6 +420,11 @@ public final class SourceIntake {
     return idleLanes == lanes.size() && !bounded;
   }
 
+  /** Whether it is awake only for partitions that were idle, and have yet to show any news. */
+  public boolean awaitsNews() {
+    return !inGrace.isEmpty() && !anyAwake();
+  }
+
   /** The numbers of the partitions that are idle. */
   public List<Integer> idlePartitions() {
     return idleLanes == 0

@@ -2,6 +2,7 @@ package dev.reprise.connect.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.engine.output.ReadingOrder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,7 +45,7 @@ class KeyContestTest {
 
       KeyContest contest =
           KeyContest.among(
-              taker -> rows.forEach(it -> taker.row(it.writer, it.turn, it.key, it.position)),
+              taker -> rows.forEach(it -> taker.row(it.writer, it.turn, it.key, it.position, ReadingOrder.NO_TIMER)),
               slots);
 
       assertThat(rows.stream().filter(it -> contest.overtakes(it.writer, it.turn)))

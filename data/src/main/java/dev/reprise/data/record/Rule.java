@@ -110,6 +110,9 @@ public enum Rule {
   /** For a hosted function's timers, the watermark follows the record that raises it. */
   WATERMARK_AFTER_RECORD(8),
 
+  /** Among tasks that write one key of an output, the rows of timers go by those timers' times. */
+  LATEST_TIMER(8),
+
   /** A Java {@code String} gets the text of Parquet's unmarked bytes, and not their Base64. */
   UNMARKED_TEXT(8),
 

@@ -7,7 +7,6 @@ import dev.reprise.store.manifest.OutputRows;
 import dev.reprise.store.manifest.Plan;
 import java.util.EnumSet;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -41,6 +40,12 @@ public record SharedKeys(Set<String> outputs, Set<String> operators) {
     return where(code, plan, (_, _) -> true);
   }
 
+  /** Whether no other operator writes the output, so that all its timers go by one watermark. */
+  public static boolean isSoleWriter(Plan plan, Plan.Operator writer, String output) {
+    return writer.ports().stream().filter(it -> it.sink() && it.target().equals(output)).count()
+        == plan.portsTo(output).count();
+  }
+
   private static SharedKeys where(
       Dataflow code, Plan plan, BiPredicate<Plan.Operator, String> shares) {
     Set<String> outputs = new HashSet<>();
@@ -67,12 +72,10 @@ public record SharedKeys(Set<String> outputs, Set<String> operators) {
 
   private static boolean hasOneTaskAKey(
       Dataflow code, Plan plan, Plan.Operator writer, String output) {
-    List<Plan.Port> ports = plan.portsTo(output).toList();
     if (writer.parallelism() == 1) {
-      return writer.ports().stream().filter(it -> it.sink() && it.target().equals(output)).count()
-          == ports.size();
+      return isSoleWriter(plan, writer, output);
     }
-    return ports.size() == 1
+    return plan.portsTo(output).count() == 1
         && writer.kind() != Plan.Kind.SOURCE
         && code.keepsRowsOf(writer.name(), output)
         && hasOneSpelling(StagedRows.schemaOf(plan.rowsOf(output)));

@@ -72,6 +72,8 @@ public final class Outbox {
   private volatile boolean strayed;
 
   private long time;
+  private long timer = ReadingOrder.NO_TIMER;
+  private @Nullable IntConsumer lineListener;
   private long events;
   private long late;
   private long droppedTimers;
@@ -161,6 +163,11 @@ public final class Outbox {
   /** Takes the place of {@link #keepStamps}, for a caller that cuts batches only later. */
   public void reportStampsTo(StampListener listener) {
     stampListener = listener;
+  }
+
+  /** Has the route of each line to a sink reported, in place of any earlier listener. */
+  public void reportLinesTo(IntConsumer listener) {
+    lineListener = listener;
   }
 
   /** The stamps of the batch that was last taken. */
@@ -340,6 +347,18 @@ public final class Outbox {
     time = newTime;
   }
 
+  /**
+   * The time of the timer that is firing, or {@link ReadingOrder#NO_TIMER} if there is none, or if
+   * it was set for a time that had passed, and so does not fire in order of time.
+   */
+  public long timer() {
+    return timer;
+  }
+
+  public void timer(long newTimer) {
+    timer = newTimer;
+  }
+
   public void countLate() {
     late++;
   }
@@ -393,6 +412,9 @@ public final class Outbox {
     IntConsumer action = onLine[route];
     if (action != null) {
       action.accept(start);
+    }
+    if (lineListener != null) {
+      lineListener.accept(route);
     }
     count(route, bufferedBytes(route) >= fullLineBytes);
   }

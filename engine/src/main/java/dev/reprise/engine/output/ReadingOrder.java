@@ -11,6 +11,9 @@ package dev.reprise.engine.output;
  * after its first.
  */
 public final class ReadingOrder {
+  /** Stands for the {@linkplain Outbox#timer timer's time} of a row that has none. */
+  public static final long NO_TIMER = Long.MIN_VALUE;
+
   /** The bits below the clock's. They hold 32 million of a source's records a second. */
   private static final int COUNT_BITS = 21;
 

@@ -41,6 +41,7 @@ import dev.reprise.engine.operator.WindowEdges;
 import dev.reprise.engine.operator.WindowLogic;
 import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.output.ReadingOrder;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
@@ -290,11 +291,14 @@ public final class KeyedTask implements Task {
     slot.openDue(dueKey.array(), dueKey.size(), hash);
     slot.wake = NO_WAKE;
     outbox.time(time);
+    outbox.timer(time > emittedWatermark ? time : ReadingOrder.NO_TIMER);
     try {
       logic.onTimer();
       slot.checkSize();
     } catch (Throwable e) {
       throw timerFailed(time, e);
+    } finally {
+      outbox.timer(ReadingOrder.NO_TIMER);
     }
     slot.endEvent(outbox);
   }

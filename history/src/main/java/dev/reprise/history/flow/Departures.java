@@ -4,6 +4,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.SharedKeys;
+import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.output.ReadingOrder;
 import dev.reprise.engine.output.Stamps;
 import dev.reprise.history.flow.Passage.Sent;
@@ -49,6 +50,11 @@ final class Departures implements Closeable {
     final LongQueue positions = new LongQueue();
 
     boolean needsPositions;
+
+    /** The times of the timers that wrote its lines, if the route {@link #needsTimers}. */
+    final LongQueue timers = new LongQueue();
+
+    boolean needsTimers;
 
     /** Whether records have gone since the last signal, which says that the task is awake. */
     boolean hasSent;
@@ -164,6 +170,23 @@ final class Departures implements Closeable {
               : way.channel != null && shared.operators().contains(target);
       keepsPositions |= way.needsPositions;
     }
+  }
+
+  /** Has the times of timers noted too, on those of these routes whose outputs go by them. */
+  void keepTimers(Plan plan, Plan.Task self, Outbox outbox) {
+    List<Plan.Route> routes = plan.routes(self);
+    for (int number = 0; number < routes.size(); number++) {
+      Departure way = all.get(number);
+      way.needsTimers =
+          way.needsPositions
+              && way.lines != null
+              && SharedKeys.isSoleWriter(plan, self.operator(), routes.get(number).target());
+    }
+    outbox.reportLinesTo(route -> {
+      if (all.get(route).needsTimers) {
+        all.get(route).timers.add(outbox.timer());
+      }
+    });
   }
 
   /** Takes the reading positions of a step's events, before the step itself. */
@@ -325,7 +348,7 @@ final class Departures implements Closeable {
       throws IOException {
     long[] positions = way.positions.take(count);
     if (way.lines != null) {
-      way.lines.compare(was, replaced, is, count, cause, positions);
+      way.lines.compare(was, replaced, is, count, cause, positions, way.timers.take(count));
     } else if (way.channel != null) {
       way.channel.add(
           new Sent(replaced, count, is, takeStamps(way, count), positions, clock, cause), holder);

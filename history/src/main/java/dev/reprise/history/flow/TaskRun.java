@@ -165,6 +165,9 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
       }
       Plan plan = setting.wiring.is;
       out.keepPositions(plan.routes(self), SharedKeys.of(player.dataflow(), plan, _ -> true));
+      if (production.follows(Rule.LATEST_TIMER)) {
+        out.keepTimers(plan, self, player.task().outbox());
+      }
       out.clock = production.origin() == null ? 0 : production.origin().clock();
       begin(run, production);
       if (wasAway) {

@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.SourceLines;
+import dev.reprise.engine.output.ReadingOrder;
 import dev.reprise.formats.TextLines;
 import dev.reprise.replay.Scratch;
 import java.io.Closeable;
@@ -78,6 +79,9 @@ public final class ChangedLines implements Closeable {
   /** The reading position of the run's latest line. One that only production has takes it too. */
   private long position;
 
+  /** Likewise, the time of that line's timer. */
+  private long timer = ReadingOrder.NO_TIMER;
+
   long withdrawn;
   long added;
 
@@ -108,8 +112,9 @@ public final class ChangedLines implements Closeable {
    * Takes production's next lines, and those that stand in their place.
    *
    * @param positions the reading position of each of the latter, or empty if they decide nothing
+   * @param timers likewise, the time of each one's timer
    */
-  public void compare(Bytes was, int wasCount, Bytes is, int isCount, long cause, long[] positions)
+  public void compare(Bytes was, int wasCount, Bytes is, int isCount, long cause, long[] positions, long[] timers)
       throws IOException {
     if (!was.equals(is) || hasMessages(was)) {
       List<Bytes> before = SourceLines.split(was);
@@ -124,6 +129,7 @@ public final class ChangedLines implements Closeable {
         Bytes old = i < wasEnd ? before.get(i) : null;
         Bytes now = i < isEnd ? after.get(i) : null;
         position = now != null && i < positions.length ? positions[i] : position;
+        timer = now != null && i < timers.length ? timers[i] : timer;
         if (old != null && old.equals(now)) {
           addUnchanged(passed + i, written + i, old);
         } else {
@@ -132,6 +138,7 @@ public final class ChangedLines implements Closeable {
       }
       for (int i = 0; wasEnd + i < wasCount; i++) {
         position = isEnd + i < positions.length ? positions[isEnd + i] : position;
+        timer = isEnd + i < timers.length ? timers[isEnd + i] : timer;
         addUnchanged(passed + wasEnd + i, written + isEnd + i, before.get(wasEnd + i));
       }
     }
@@ -147,7 +154,7 @@ public final class ChangedLines implements Closeable {
   private void addUnchanged(long number, long ownNumber, Bytes line) throws IOException {
     OutputKey key = keyOf(line);
     if (key != null) {
-      keyed.add(key, true, true, number, ownNumber, KeyedLines.UNCHANGED, position, line);
+      keyed.add(key, true, true, number, ownNumber, KeyedLines.UNCHANGED, position, timer, line);
     }
   }
 
@@ -179,7 +186,7 @@ public final class ChangedLines implements Closeable {
         hashes.out().writeLong(hash.getLeastSignificantBits());
       } else {
         key.write(hashes.out());
-        keyed.add(key, side == WAS, side == IS, number, ownNumber, change, position, line);
+        keyed.add(key, side == WAS, side == IS, number, ownNumber, change, position, timer, line);
       }
       if (hasText(change)) {
         texts.out().writeInt(line.length() - 1);

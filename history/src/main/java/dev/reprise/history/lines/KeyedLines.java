@@ -29,6 +29,7 @@ final class KeyedLines implements Closeable {
    * @param number that of production's line at its place on the route
    * @param change its number among the route's changes, or {@link #UNCHANGED}
    * @param position when the source record that led to it was read
+   * @param timer the time of the timer that wrote it, as the contest for its key takes that
    * @param text lacks its line feed, and is empty unless corrections are to be written
    */
   record Line(
@@ -38,6 +39,7 @@ final class KeyedLines implements Closeable {
       long number,
       int change,
       long position,
+      long timer,
       long hash,
       Bytes text) {}
 
@@ -82,6 +84,7 @@ final class KeyedLines implements Closeable {
       long ownNumber,
       int change,
       long position,
+      long timer,
       Bytes line)
       throws IOException {
     count++;
@@ -93,6 +96,7 @@ final class KeyedLines implements Closeable {
     out.writeLong(number);
     out.writeInt(change);
     out.writeLong(position);
+    out.writeLong(timer);
     out.writeLong(Hashing.xxh3_64().hashBytesToLong(line.array(), line.from(), line.length()));
     int kept = keepsTexts ? line.length() - 1 : 0;
     out.writeInt(kept);
@@ -138,7 +142,7 @@ final class KeyedLines implements Closeable {
         Line it = first.line();
         listener.line(
             first.route,
-            new Line(it.key, was, !was, it.number, it.change, it.position, it.hash, it.text));
+            new Line(it.key, was, !was, it.number, it.change, it.position, it.timer, it.hash, it.text));
         if (first.nextOn(was)) {
           heads.add(first);
         }
@@ -190,6 +194,7 @@ final class KeyedLines implements Closeable {
               in.readBoolean(),
               in.readLong(),
               in.readInt(),
+              in.readLong(),
               in.readLong(),
               in.readLong(),
               Bytes.of(in.readNBytes(in.readInt())));
