@@ -252,7 +252,7 @@ These came after the landing's last commit, a617d6980:
 
 - The first whole run of the tests had seven failures, and later commits added one. Each lane had run its own module's tests, and not those of the modules above it.
 - Several lanes ran their new tests ten times only after landing, or fewer times. Tests that were never seen to fail include those of the console in a browser, of `ServerCheck` and of the access log.
-- `WakingBehindAStepTest` saw one late record in about 130 runs with moves, and none in 360 once both readers were on one node. The test's own signal is the likely cause, but it may be a real loss.
+- `WakingBehindAStepTest` saw one late record in about 130 runs with moves, and none in 360 once both readers were on one node. [The test's own signal was at fault.](bugs/waking-test-outran-the-network.md)
 - Nobody checked these changed tests: the simulation's `World`, `Orders` and `FleetScaleTest`, `BehindIT`, `ScriptKeysTest`, `RunningClockTest` and `MovedFilesTest`. Bounds in `AdaptingTest`, `HeirsTest`, `PlacementTest` and `KeepingUpTest` are still looser than in 0.6.0.
 - One option was added, `apply --keep-state`, since `apply` could not answer what `upgrade` asks.
 - Two earlier scripts, `brokers/*-overtakes-waiting-epochs.sh`, need a record that is too large to commit. That now fails before the commit, so they probably can't set themselves up.

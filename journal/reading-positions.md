@@ -56,4 +56,4 @@ Java code computes an output's key with any function, so no plan proves anything
 
 **Between partitions no rule can be right.** Let one partition have a and another b, both waiting when an epoch begins. One task would read them in either order, as its polls fall, so either row is a result of one task. Nothing in the input says which the user means. A clock that is ahead only chooses between those two, unless a was read before b was written, within one epoch and within the clocks' difference. Knowing that would take a message between the sources for each record.
 
-**Between timers one could be, and it was not built.** One task fires timers in order of time, so the later time should win. The option in the table above is not exact, since a later window's records may all be read first. An exact one needs the timer's time beside the position, because a timer's row also competes with records' rows, and a position has no spare bits. That changes batches and staged positions. A trial must also choose alike, and the trace from which it works positions out has no times. `SharedKeysModelTest.theLatestOfSeveralTasksTimersShouldWin` shows the bug.
+**Between timers one can be, and 0.8.0 has [a part of it](bugs/earlier-timers-row-wins.md).** One task fires timers in order of time, so the later time should win. The option in the table above is not exact, since a later window's records may all be read first. An exact one needs the timer's time beside the position, because a timer's row also competes with records' rows, and a position has no spare bits. Staged positions now have it, and batches do not.

@@ -19,4 +19,4 @@ Starting each channel as its sender's snapshot left it was not built. It would n
 
 **Cost.** After a restart, paced records wait until all of their operator's senders have opened. When all inputs were idle and one wakes, its paced records wait out the grace of 5 s, as those of a sole source did.
 
-**Still open.** A partition that was idle has 5 s after a restart to show news, and is awake meanwhile. So beside an idle input that has partitions, the records of those seconds count as merged. Saying nothing for those seconds would hold the first barrier as long, and so add 5 s to every recovery. The likely mend, which was not built, has two parts. Such partitions fall idle as soon as each has been read once, as after a move, and the source says nothing until then. And a consumer whose snapshot was idle starts in a grace, or a burst on two inputs at a restart would make one of them late.
+**Beside an idle input** the first 5 s after a restart still lost timeouts. [That was mended later.](idle-input-costs-timeouts-after-a-restart.md)
