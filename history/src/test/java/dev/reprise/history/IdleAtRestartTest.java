@@ -27,7 +27,7 @@ class IdleAtRestartTest {
     public void define(Pipeline pipeline) {
       Flow<Long> timeouts =
           read(pipeline, "in")
-              .union(read(pipeline, "quiet"))
+              .union(read(pipeline, "quiet").filter(_ -> false))
               .keyBy(Long.class, it -> it % 2)
               .process(
                   "watch",
