@@ -155,7 +155,8 @@ final class Shipper {
                 ? outbox::timer
                 : () -> ReadingOrder.NO_TIMER;
         outbox.afterEachLine(
-            sink.route, start -> keys.add(lines, start, runner.readingPosition(), timer.getAsLong()));
+            sink.route,
+            start -> keys.add(lines, start, runner.readingPosition(), timer.getAsLong()));
       }
     }
   }

@@ -429,7 +429,8 @@ final class SourceRunner extends TaskRunner {
       shipper.sayAtLeast(onceIdle);
     }
     // Consumers take a task's first word for whether it has a partition.
-    boolean early = (!bounded && !discovered) || !knowsItsInput() || (now - readUntil < 0 && behind());
+    boolean early =
+        (!bounded && !discovered) || !knowsItsInput() || (now - readUntil < 0 && behind());
     Barrier barrier =
         early || barriers.isEmpty() || intake.barrierMustWait() ? null : barriers.poll();
     long listingNanos = barrier == null ? 0 : System.nanoTime() - now;

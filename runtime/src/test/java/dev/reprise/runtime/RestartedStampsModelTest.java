@@ -77,7 +77,8 @@ class RestartedStampsModelTest {
           switch (second) {
             case ENDED_TABLE, IDLE_FILE_TABLE -> byDevice(pings).reading(table(other));
             case ENDED_TABLE_OF_A_STEP -> byDevice(pings.reading("step", table(other)));
-            case ENDED_UNION, IDLE_UNION, IDLE_FILE_UNION, IDLE_EMPTY_FILE_UNION -> byDevice(pings.union(other.filter(_ -> false)));
+            case ENDED_UNION, IDLE_UNION, IDLE_FILE_UNION, IDLE_EMPTY_FILE_UNION ->
+                byDevice(pings.union(other.filter(_ -> false)));
             case ENDED_UNION_BEFORE_A_STEP ->
                 byDevice(pings.union(other.filter(_ -> false)).operator("step"));
             case IDLE_BEHIND_AN_OPERATOR, IDLE_FILE_BEHIND_AN_OPERATOR ->

@@ -367,7 +367,8 @@ class SharedKeysModelTest {
   @Test
   void aTimerForATimeThatHasPassedGoesByWhenItWasRead(@TempDir Path in) throws Exception {
     PipelineDefinition definition =
-        pipeline -> atTheirTimes(pipeline, Duration.ZERO).writeTo("out", Format.<Row>rows().key("key"));
+        pipeline ->
+            atTheirTimes(pipeline, Duration.ZERO).writeTo("out", Format.<Row>rows().key("key"));
     Path file =
         Files.write(in.resolve("p"), IntStream.range(100, 121).mapToObj(it -> "" + it).toList());
     try (var run = new LocalPipeline(definition, in + "?follow=true&idle=never")) {
@@ -389,7 +390,9 @@ class SharedKeysModelTest {
   void theLatestTimerShouldWinThroughAFurtherOperator(@TempDir Path in) throws Exception {
     PipelineDefinition definition =
         pipeline ->
-            atTheirTimes(pipeline, Duration.ofSeconds(1)).operator("next").writeTo("out", Format.<Row>rows().key("key"));
+            atTheirTimes(pipeline, Duration.ofSeconds(1))
+                .operator("next")
+                .writeTo("out", Format.<Row>rows().key("key"));
     Files.write(in.resolve("p"), IntStream.range(0, 20).mapToObj(it -> "" + (19 - it)).toList());
     try (var run = new LocalPipeline(definition, in.toString())) {
       run.output = URL;

@@ -99,10 +99,7 @@ class WakingBehindAStepTest {
         UnaryOperator<List<Integer>> atRandom = run.moves().choice;
         run.moves().choice =
             now ->
-                Stream.concat(
-                        now.stream().limit(2),
-                        atRandom.apply(now).stream().skip(2))
-                    .toList();
+                Stream.concat(now.stream().limit(2), atRandom.apply(now).stream().skip(2)).toList();
         wordHasArrived = run.moves()::isStill;
       }
       run.commit();

@@ -8,8 +8,8 @@ import java.util.Map;
 
 /**
  * Decides the keys that several tasks wrote in one epoch. Each task's last row for a key competes,
- * and the one with the highest reading position wins, but of two timers' rows the later timer's.
- * Of equals, the later task's wins.
+ * and the one with the highest reading position wins, but of two timers' rows the later timer's. Of
+ * equals, the later task's wins.
  *
  * <p>Its memory is bounded. If the keys don't fit, it goes through the rows again for each range of
  * their hashes.

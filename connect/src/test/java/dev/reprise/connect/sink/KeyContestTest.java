@@ -45,7 +45,9 @@ class KeyContestTest {
 
       KeyContest contest =
           KeyContest.among(
-              taker -> rows.forEach(it -> taker.row(it.writer, it.turn, it.key, it.position, ReadingOrder.NO_TIMER)),
+              taker ->
+                  rows.forEach(it ->
+                      taker.row(it.writer, it.turn, it.key, it.position, ReadingOrder.NO_TIMER)),
               slots);
 
       assertThat(rows.stream().filter(it -> contest.overtakes(it.writer, it.turn)))

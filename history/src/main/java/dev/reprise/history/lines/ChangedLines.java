@@ -114,7 +114,8 @@ public final class ChangedLines implements Closeable {
    * @param positions the reading position of each of the latter, or empty if they decide nothing
    * @param timers likewise, the time of each one's timer
    */
-  public void compare(Bytes was, int wasCount, Bytes is, int isCount, long cause, long[] positions, long[] timers)
+  public void compare(
+      Bytes was, int wasCount, Bytes is, int isCount, long cause, long[] positions, long[] timers)
       throws IOException {
     if (!was.equals(is) || hasMessages(was)) {
       List<Bytes> before = SourceLines.split(was);

@@ -145,7 +145,8 @@ final class KeyChanges implements Closeable {
             writer.forEach(
                 was,
                 (turn, _, line) ->
-                    taker.row(writer.firstRoute, turn, line.key().low(), line.position(), line.timer()));
+                    taker.row(
+                        writer.firstRoute, turn, line.key().low(), line.position(), line.timer()));
           }
         });
     for (Writer writer : writers) {

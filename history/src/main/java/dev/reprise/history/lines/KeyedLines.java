@@ -142,7 +142,8 @@ final class KeyedLines implements Closeable {
         Line it = first.line();
         listener.line(
             first.route,
-            new Line(it.key, was, !was, it.number, it.change, it.position, it.timer, it.hash, it.text));
+            new Line(
+                it.key, was, !was, it.number, it.change, it.position, it.timer, it.hash, it.text));
         if (first.nextOn(was)) {
           heads.add(first);
         }
