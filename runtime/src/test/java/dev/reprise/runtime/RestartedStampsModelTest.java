@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,14 +117,16 @@ class RestartedStampsModelTest {
   @MethodSource("seeds")
   void noTimeoutIsLost(long seed) throws Exception {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
-    var watch = new Watch(Second.values()[(int) (seed % Second.IDLE_FILE_UNION.ordinal())]);
+    List<Second> kinds =
+        List.copyOf(EnumSet.range(Second.ENDED_TABLE, Second.IDLE_BEHIND_AN_OPERATOR));
+    var watch = new Watch(kinds.get((int) (seed % kinds.size())));
     restartTwice(watch, random, random.nextInt(3) == 0 ? seed : null);
   }
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*FILE.*")
   void norBesideAPartitionThatWasIdle(Second second) throws Exception {
-    restartTwice(new Watch(second), new Random(second.ordinal() * 0x9E3779B97F4A7C15L), null);
+    restartTwice(new Watch(second), new Random(second.name().hashCode()), null);
   }
 
   /** The pings come while the idle partition's task is between two nodes. */
