@@ -15,3 +15,5 @@
 **A fault of the fix,** which another tester, a model, found. A file does declare the fields of a map's rows, so a misspelt one was again NULL in every row, as in 0.7.0. Beneath a map of rows, a name now counts as a key only if the script reads one of those fields within it (`aFieldThatNoValueOfAMapHasIsRefused`).
 
 That still passed a misspelt field beneath a map of maps, or beneath a key. Each path is now followed through the file's type, and may name one key for each map (`soIsOneInAMapOfMapsOrBeneathAKey`, which failed before). Names alone can't tell `m.byer.id` from the key `byer`, so from plan version 3 the script's list also marks where it reads a map.
+
+**Left.** A tester, a model, found that [a map which is read as a row gives Base64](../../faults/known/sql/parquet-map-read-as-a-row-gives-base64.sh) for unmarked bytes, as in 0.7.0. The script's `text=` names the key, so it matches no field of the file. `TextFields` gives all of a map's values one type, while a row may read one key as text and another as bytes. A fix would also change what running scripts get, so it needs a plan rule. None was tried.
