@@ -34,7 +34,7 @@ A third tester found seven more, four of them worse than in 0.7.0.
 
 Those four got through because an equal expression was trusted where no sample had reached the operator. It now is only if the key is copied from fields, or all the code before it is the same. So a fix before a computed key asks, as in 0.7.0, if no sample gets there.
 
-A fourth tester passed a key from a list that a filter changes. A filter now counts if it may change a collection, and a key that was never followed no longer passes for a copied one. That tester also found that adding a field or an enum's constant now asks, since a digest has all of a class that it meets. That [is mended](added-field-or-constant-was-refused.md).
+A fourth tester passed a key from a list that a filter changes. A filter now counts if it may change a collection, and a key that was never followed no longer passes for a copied one. That tester also found that adding a field or an enum's constant now asks, since a digest has all of a class that it meets. That is open.
 
 **Test.** The first eleven cases of `OriginChangesTest.onlyAChangeOfTheKeyCastsDoubt` all failed without the fix. The hosted lambda has the tester's script and the Flink scenario of `faults/promises`, which had been eased with `--keep-state` and is as it was again. Nothing in CI tests that `upgrade` takes all its samples.
 

@@ -216,7 +216,7 @@ final class CodeDigest {
     } else {
       meet(type);
       try {
-        version.additions.commonFieldsOf(type).forEach(it -> value(Bytecode.valueOf(it, value)));
+        Bytecode.fieldsOf(type).forEach(it -> value(Bytecode.valueOf(it, value)));
       } catch (LinkageError _) {
         write(UUID.randomUUID());
       }
@@ -304,16 +304,10 @@ final class CodeDigest {
         .forEach(this::method);
     try {
       annotations(type);
-      for (Class<?> each = type; each != null && code.isInJar(each); each = each.getSuperclass()) {
-        if (!version.members.containsKey(each.getName())) {
-          version.members.put(each.getName(), Additions.Members.of(each));
-        }
-      }
-      for (Field field : version.additions.commonFieldsOf(type)) {
+      for (Field field : Bytecode.fieldsOf(type)) {
         write(field.getName());
         annotations(field);
       }
-      version.additions.commonConstantsOf(type).forEach(this::annotations);
       if (type.isSealed()) {
         Stream.of(type.getPermittedSubclasses()).forEach(this::meet);
       }
@@ -367,7 +361,7 @@ final class CodeDigest {
   }
 
   private void addCode(Method method) {
-    MethodOutline outline = version.outlineOf(method);
+    MethodOutline outline = version.outlines.computeIfAbsent(method, MethodOutline::of);
     texts.append(outline.shape());
     for (MethodOutline.Use use : outline.uses()) {
       if (defining && use.handedOver()) {
@@ -377,7 +371,6 @@ final class CodeDigest {
         case FieldInstruction it -> addField(method, it, use.owner(), use.type());
         case InvokeInstruction it ->
             addCall(
-                method.owner,
                 use.owner(),
                 it.owner().asSymbol(),
                 it.name().stringValue(),
@@ -407,7 +400,6 @@ final class CodeDigest {
       }
       default ->
           addCall(
-              user,
               Bytecode.load(user, handle.owner()),
               handle.owner(),
               handle.methodName(),
@@ -418,7 +410,6 @@ final class CodeDigest {
   }
 
   private void addCall(
-      Class<?> user,
       @Nullable Class<?> declared,
       ClassDesc owner,
       String name,
@@ -432,9 +423,6 @@ final class CodeDigest {
         && declared != null
         && declared.getPackageName().equals("java.util")) {
       mayChangeCollections = CHANGES.matcher(name).matches();
-    }
-    if (!isOfLibrary(user) && !user.getName().startsWith("org.apache.flink.")) {
-      texts.append(version.additions.noticedBy(declared, name, type));
     }
     if (declared == Pipeline.class && name.equals("parameter")) {
       write(version.parameters);

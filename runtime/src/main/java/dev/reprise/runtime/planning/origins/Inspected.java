@@ -25,12 +25,8 @@ final class Inspected {
   /** A digest of the jar's files other than classes. */
   final String resources;
 
-  final Additions additions;
+  final Map<Bytecode.Method, MethodOutline> outlines = new HashMap<>();
 
-  /** By name, the jar's classes that any digest has met. */
-  final Map<String, Additions.Members> members = new HashMap<>();
-
-  private final Map<Bytecode.Method, MethodOutline> outlines = new HashMap<>();
   private final Map<Bytecode.Method, String> digests = new HashMap<>();
   private @Nullable Defining defining;
 
@@ -41,8 +37,7 @@ final class Inspected {
    */
   record Defining(String digest, Set<String> statics) {}
 
-  Inspected(Class<?> definition, String parameters, String resources, Additions additions) {
-    this.additions = additions;
+  Inspected(Class<?> definition, String parameters, String resources) {
     this.definition = definition;
     this.parameters = parameters;
     this.resources = resources;
@@ -53,10 +48,6 @@ final class Inspected {
         definition.getClassLoader() instanceof RedirectingLoader loader
             ? loader.inspectedClasses()
             : Set.of();
-  }
-
-  MethodOutline outlineOf(Bytecode.Method method) {
-    return outlines.computeIfAbsent(method, it -> MethodOutline.of(it, additions.standInsOf(it)));
   }
 
   String digestOf(Bytecode.Method method) {

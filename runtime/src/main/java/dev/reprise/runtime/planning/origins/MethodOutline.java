@@ -17,7 +17,6 @@ import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,16 +40,11 @@ record MethodOutline(String shape, List<Use> uses) {
       @Nullable Class<?> type,
       boolean handedOver) {}
 
-  /** Takes the texts that stand for some instructions, by place. */
-  static MethodOutline of(Method method, Map<Integer, String> standIns) {
+  static MethodOutline of(Method method) {
     List<Instruction> code = method.code();
     List<Use> uses = new ArrayList<>();
     var shape = new StringBuilder();
     for (int place = 0; place < code.size(); place++) {
-      if (standIns.containsKey(place)) {
-        shape.append(standIns.get(place));
-        continue;
-      }
       Instruction each = code.get(place);
       Use use = useOf(method.owner, each, code.subList(place + 1, code.size()));
       String operands = use == null ? operandsOf(method, each) : "";

@@ -49,21 +49,12 @@ public final class OriginChanges {
       Map<String, String> converters,
       Map<String, List<ValueOrigin>> folds) {}
 
-  private record Version(Map<String, Summary> operators, Map<String, Additions.Members> classes) {}
-
-  private interface Inspection<E extends Exception> {
-    List<Optional<Version>> ofBoth(Additions old, Additions now) throws E;
-  }
-
   private final Map<String, Summary> was;
   private final Map<String, Summary> is;
 
-  /** The same comparison without any {@link Additions}, if there are some and they may matter. */
-  private @Nullable OriginChanges butForAdditions;
-
-  private OriginChanges(Version was, Version is) {
-    this.was = was.operators;
-    this.is = is.operators;
+  private OriginChanges(Map<String, Summary> was, Map<String, Summary> is) {
+    this.was = was;
+    this.is = is;
   }
 
   /**
@@ -71,11 +62,14 @@ public final class OriginChanges {
    * node.
    */
   public static @Nullable OriginChanges between(Program was, Program is) throws IOException {
-    return of((old, now) ->
+    List<Optional<Map<String, Summary>>> both =
         Parallel.map(
             it -> Thread.ofPlatform().daemon().start(it),
-            List.of(Map.entry(was, old), Map.entry(is, now)),
-            it -> inspect(it.getKey(), it.getValue())));
+            List.of(was, is),
+            it -> Optional.ofNullable(summariesOf(it)));
+    Map<String, Summary> before = both.getFirst().orElse(null);
+    Map<String, Summary> after = both.getLast().orElse(null);
+    return before == null || after == null ? null : new OriginChanges(before, after);
   }
 
   /**
@@ -84,56 +78,28 @@ public final class OriginChanges {
    */
   public static @Nullable OriginChanges between(
       PipelineDefinition was, PipelineDefinition is, Map<String, String> parameters) {
-    return of((old, now) ->
-        List.of(inspect(() -> was, parameters, "", old), inspect(() -> is, parameters, "", now)));
+    Map<String, Summary> before = summariesOf(() -> was, parameters, "");
+    Map<String, Summary> after = before == null ? null : summariesOf(() -> is, parameters, "");
+    return before == null || after == null ? null : new OriginChanges(before, after);
   }
 
-  private static <E extends Exception> @Nullable OriginChanges of(Inspection<E> inspection)
-      throws E {
-    List<Optional<Version>> both = inspection.ofBoth(Additions.NONE, Additions.NONE);
-    OriginChanges changes = of(both);
-    if (changes != null && changes.was.keySet().stream().anyMatch(changes::castsDoubtOn)) {
-      var before = both.getFirst().orElseThrow().classes;
-      var after = both.getLast().orElseThrow().classes;
-      var old = new Additions("old", before, after);
-      if (!old.isEmpty()) {
-        changes.butForAdditions = of(inspection.ofBoth(old, new Additions("new", after, before)));
-      }
-    }
-    return changes;
-  }
-
-  private static @Nullable OriginChanges of(List<Optional<Version>> both) {
-    return both.stream().allMatch(Optional::isPresent)
-        ? new OriginChanges(both.getFirst().orElseThrow(), both.getLast().orElseThrow())
-        : null;
-  }
-
-  private boolean castsDoubtOn(String operator) {
-    return mayChangeKeysOf(operator) || !changedFoldsOf(operator).isEmpty();
-  }
-
-  private static Optional<Version> inspect(Program program, Additions additions)
-      throws IOException {
+  private static @Nullable Map<String, Summary> summariesOf(Program program) throws IOException {
     try (PipelineCode code = PipelineCode.confinedToInspect(program.jar)) {
-      return inspect(code, program.parameters, resourcesOf(program.jar), additions);
+      return summariesOf(code, program.parameters, resourcesOf(program.jar));
     }
   }
 
-  private static Optional<Version> inspect(
-      Supplier<PipelineDefinition> code,
-      Map<String, String> parameters,
-      String resources,
-      Additions additions) {
+  private static @Nullable Map<String, Summary> summariesOf(
+      Supplier<PipelineDefinition> code, Map<String, String> parameters, String resources) {
     try {
       Dataflow dataflow = Dataflow.of(code.get(), parameters);
       if (code instanceof PipelineCode confined && confined.refused() != null) {
-        return Optional.empty();
+        return null;
       }
       Map<String, String> own = new TreeMap<>(parameters);
       own.keySet().removeIf(it -> it.startsWith("reprise."));
-      var version = new Inspected(dataflow.definedBy(), own.toString(), resources, additions);
-      var origins = new Origins(version, dataflow);
+      var origins =
+          new Origins(new Inspected(dataflow.definedBy(), own.toString(), resources), dataflow);
       Map<String, Summary> all = new TreeMap<>();
       for (var stage : dataflow.stages()) {
         String name = stage.name();
@@ -147,10 +113,10 @@ public final class OriginChanges {
                 origins.convertersOf(name),
                 origins.foldsOf(name)));
       }
-      return Optional.of(new Version(all, version.members));
+      return all;
     } catch (RuntimeException | Error e) {
       LOG.debug("The code could not be followed", e);
-      return Optional.empty();
+      return null;
     }
   }
 
@@ -172,8 +138,7 @@ public final class OriginChanges {
 
   /** Whether a kind of key may have become another. A new input or a dropped one is no change. */
   public boolean mayChangeKeysOf(String operator) {
-    if (!(was.get(operator) instanceof Summary before && is.get(operator) instanceof Summary now)
-        || (butForAdditions != null && !butForAdditions.mayChangeKeysOf(operator))) {
+    if (!(was.get(operator) instanceof Summary before && is.get(operator) instanceof Summary now)) {
       return false;
     }
     return !mayBeSame(before.keys, now.keys)
@@ -261,9 +226,6 @@ public final class OriginChanges {
           names.add(name);
         }
       });
-    }
-    if (butForAdditions != null) {
-      names.retainAll(butForAdditions.changedFoldsOf(operator));
     }
     return names;
   }

@@ -273,12 +273,7 @@ final class Origins {
       case Logic.Source<?> it -> {
         boolean byPlace = it.format() instanceof Format.Csv csv && !csv.header();
         Past read =
-            then(
-                before,
-                operator.name(),
-                placeless(it.format()),
-                byPlace ? it.inputType() : null,
-                byPlace ? version.additions.ofFields() : null);
+            then(before, operator.name(), placeless(it.format()), byPlace ? it.inputType() : null);
         yield new Point(
             then(read, it.eventTime() == null ? null : it.eventTime().timeMillis()),
             recordsOf(operator.name(), read.code));

@@ -131,8 +131,7 @@ class OriginChangesTest {
   /** The host of a Flink function does both. */
   @ParameterizedTest
   @CsvSource({"held", "p.clock().millis()"})
-  void noParameterCountsWhereAFunctionOnlyHoldsAMethodOrReadsTheClock(String used)
-      throws IOException {
+  void noParameterCountsWhereAFunctionOnlyHoldsAMethodOrReadsTheClock(String used) throws IOException {
     Path jar =
         jarOf(
             PROGRAM
@@ -359,99 +358,6 @@ class OriginChangesTest {
         .isFalse();
     assertThat(requireNonNull(OriginChanges.between(first, rekeyed)).mayChangeKeysOf("count"))
         .isTrue();
-  }
-
-  private static final String GROWING =
-      """
-      import dev.reprise.api.*;
-      import java.time.Duration;
-      import java.util.*;
-      enum Size { SMALL(1), LARGE(2); final int code; Size(int code) { this.code = code; } }
-      public class Job implements PipelineDefinition {
-        public enum Status { IN, OUT }
-        public record Scan(String from, long grams, String to, Status status, Size size, List<String> stops) {
-          public Scan { stops = List.copyOf(stops); }
-        }
-        public static class Total { public long grams = 1; }
-        static Total of(Scan it) { var total = new Total(); total.grams = it.grams(); return total; }
-        public void define(Pipeline p) {
-          var in = p.read("in", Scan.class).eventTime(Scan::grams, Duration.ZERO);
-          FLOW.window(Windows.tumbling(Duration.ofDays(1)))
-              .aggregate("weigh", Long.class, new Aggregate<>(Total.class, it -> new Total(), (a, b) -> b), (key, w, all) -> all.grams)
-              .writeTo("out");
-        }
-      }
-      """;
-
-  private static final Map<String, List<String>> EDITS =
-      Map.of(
-          "field", List.of("long grams,", "long grams, double fee, Optional<String> note,"),
-          "total",
-              List.of("{ public long", "{ List<String> notes = new ArrayList<>(); public long"),
-          "last", List.of("IN, OUT", "IN, OUT, LOST"),
-          "first", List.of("IN, OUT", "LOST, IN, OUT"),
-          "size", List.of("LARGE(2)", "LARGE(2), HUGE(3)"),
-          "names", List.of("IN, OUT", "IN, @JsonName(\"GONE\") OUT, @JsonName(\"OUT\") LOST"),
-          "codes", List.of("LARGE(2)", "LARGE(3), HUGE(2)"),
-          "sorts", List.of("List.copyOf(stops)", "stops.reversed()"),
-          "start", List.of("grams = 1", "grams = 2"),
-          "columns", List.of("Scan.class)", "Scan.class, Format.csv().withoutHeader())"));
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          in.keyBy(it -> it.status().name()) | field total first | names
-          in.keyBy(it -> it.status() == Status.IN ? it.from() : it.to()) | field first | names
-          in.keyBy(it -> it.stops().getFirst() + it.status()) | field last | field sorts
-          in.keyBy(it -> "%s %s".formatted(it.from(), it.grams())) | field | field sorts
-          in.keyBy(it -> switch (it.size()) { case SMALL -> it.to(); default -> ""; }) | size | codes
-          in.keyBy(it -> "" + it.size().code) | size | codes
-          in.map(String.class, Scan::from).union(in.map(String.class, Scan::to)).keyBy(it -> it) | field last | field sorts
-          in.keyBy(it -> "" + it.status().ordinal()) | last | first
-          in.keyBy(it -> "" + it.grams() % Status.values().length) | field | last
-          in.keyBy(it -> "" + it.grams() % EnumSet.allOf(Status.class).size()) | field | last
-          in.keyBy(it -> Status.valueOf(it.to()).name()) | field | last
-          in.keyBy(it -> it.grams() > 99 ? "" + it : "") | last | field
-          in.keyBy(it -> it.grams() > 99 ? "%s %s".formatted(it, it.to()) : "") | last | field
-          in.keyBy(it -> "" + Objects.hash(it.to(), it)) | last | field
-          in.keyBy(Scan::toString) | last | field
-          """)
-  void anAddedFieldOrConstantCountsOnlyIfTheKeyCanNoticeIt(
-      String flow, String harmless, String harmful) throws IOException {
-    String program = GROWING.replace("FLOW", flow);
-    OriginChanges changes = grown(program, harmless);
-    assertThat(changes.mayChangeKeysOf("weigh")).isFalse();
-    assertThat(changes.changedFoldsOf("weigh")).isEmpty();
-    assertThat(grown(program, harmful).mayChangeKeysOf("weigh")).isTrue();
-  }
-
-  @Test
-  void anAddedFieldHidesNoOtherChange() throws IOException {
-    String program = GROWING.replace("FLOW", "in.keyBy(Scan::to)");
-    String summing = program.replace("it -> new Total()", "Job::of");
-    assertThat(grown(summing, "field total").changedFoldsOf("weigh")).isEmpty();
-    assertThat(grown(summing, "field").keepsAllBefore("weigh")).isFalse();
-    assertThat(grown(summing, "total start").changedFoldsOf("weigh")).isNotEmpty();
-    assertThat(grown(withEdits(program, "columns"), "field").mayChangeKeysOf("weigh")).isTrue();
-  }
-
-  private static OriginChanges grown(String program, String edits) throws IOException {
-    return requireNonNull(
-        OriginChanges.between(
-            new OriginChanges.Program(jarOf(program), Map.of()),
-            new OriginChanges.Program(jarOf(withEdits(program, edits)), Map.of())));
-  }
-
-  private static String withEdits(String program, String names) {
-    String edited = program;
-    for (String name : names.split(" ", -1)) {
-      List<String> edit = requireNonNull(EDITS.get(name));
-      assertThat(edited).contains(edit.getFirst());
-      edited = edited.replace(edit.getFirst(), edit.getLast());
-    }
-    return edited;
   }
 
   private static OriginChanges with(String parameter) throws IOException {
