@@ -28,7 +28,11 @@ import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
+import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -235,6 +239,19 @@ final class Bytecode {
         .filter(it -> !Modifier.isStatic(it.getModifiers()))
         .sorted(Comparator.comparing(Field::getName))
         .toList();
+  }
+
+  /** The classes that a type names, with those of its arguments and elements. */
+  static Stream<Class<?>> classesIn(Type type) {
+    return switch (type) {
+      case Class<?> it -> it.isArray() ? classesIn(it.componentType()) : Stream.of(it);
+      case ParameterizedType it ->
+          Stream.concat(Stream.of(it.getRawType()), Stream.of(it.getActualTypeArguments()))
+              .flatMap(Bytecode::classesIn);
+      case GenericArrayType it -> classesIn(it.getGenericComponentType());
+      case WildcardType it -> classesIn(it.getUpperBounds()[0]);
+      default -> Stream.empty();
+    };
   }
 
   static @Nullable Object valueOf(Field field, Object holder) {

@@ -448,9 +448,26 @@ final class CodeDigest {
       write(name);
       meet(owner);
       meet(type); // The JDK may call its toString.
+      meetContents(owner, name);
     }
     if (field.opcode() == Opcode.PUTFIELD && !user.name.equals("<init>")) {
       written.add(name);
+    }
+  }
+
+  /** The JDK may print, hash or compare whatever a field holds, as in an Optional or a list. */
+  private void meetContents(@Nullable Class<?> owner, String field) {
+    if (owner == null || !code.isInJar(owner)) {
+      return;
+    }
+    try {
+      Bytecode.fieldsOf(owner).stream()
+          .filter(it -> it.getName().equals(field))
+          .flatMap(it -> Bytecode.classesIn(it.getGenericType()))
+          .filter(code::isInJar)
+          .forEach(this::meet);
+    } catch (LinkageError | TypeNotPresentException e) {
+      write(e);
     }
   }
 

@@ -122,6 +122,49 @@ class OriginChangesTest {
     assertThat(changes.changedFoldsOf("window")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          it.from().equals(it.to()) ? "local" : "far" | String town | , Optional<String> dock
+          "/" + (it.code().isEmpty() ? it.from() : "direct") | String town | , Optional<String> dock
+          Region.BY_CODE.get().getOrDefault(it.code(), Region.YORK).name() | YORK("YO") | , LEEDS("LS")
+          "/" + it.via() | String road | , Optional<String> lane
+          "/" + it.legs() | String road | , Optional<String> lane
+          "/" + it.from() | String shire | , Optional<String> ward
+          """)
+  void anAdditionThatAKeyCanNoticeCounts(String key, String after, String added)
+      throws IOException {
+    String program =
+        """
+        import dev.reprise.api.*;
+        import java.util.*;
+        public class Job implements PipelineDefinition {
+          public record Area(String shire) {}
+          public record Place(Area area, String town) {}
+          public record Way(String road) {}
+          public record Trip(String code, Place from, Place to, Optional<Way> via, Map<String, List<Way>> legs) {}
+          enum Region {
+            YORK("YO");
+            static class Index { static final Map<String, Region> ALL = new HashMap<>(); }
+            static final java.util.function.Supplier<Map<String, Region>> BY_CODE = () -> Index.ALL;
+            Region(String code) { Index.ALL.put(code, this); }
+          }
+          public void define(Pipeline p) {
+            p.read("in", Trip.class).untimed().keyBy(it -> KEY)
+                .process("count", Long.class, Long.class, (it, s, out) -> out.emit(s.set(1L))).writeTo("out");
+          }
+        }
+        """
+            .replace("KEY", key);
+    OriginChanges changes =
+        OriginChanges.between(
+            new OriginChanges.Program(jarOf(program), Map.of()),
+            new OriginChanges.Program(jarOf(program.replace(after, after + added)), Map.of()));
+    assertThat(requireNonNull(changes).mayChangeKeysOf("count")).isTrue();
+  }
+
   @Test
   void aParameterCountsWhereItIsUsed() throws IOException {
     assertThat(OPERATORS).filteredOn(with("buckets")::mayChangeKeysOf).containsExactly("bucket");
