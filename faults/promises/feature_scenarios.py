@@ -78,8 +78,11 @@ def flink(run):
             rescale(run, "main")
         elif deed == "upgrade":
             version = run.next_version()
-            run.struck("main", "Upgraded", "upgrade", "main", "--set", f"v={version}", "--json", does=deed, changes=True, version=version,
-                       check="COMMANDS", codes=[0, 4, -9])
+            # A hosted function before the keys reads `v`, so the upgrade must ask about them.
+            upgrade = "upgrade", "main", "--set", f"v={version}", "--json"
+            run.insist(*upgrade, check="COMMANDS", codes=[2], says="the code that its keys come from is different")
+            run.struck("main", "Upgraded", *upgrade, "--keep-state", "timing", "--keep-state", "totals", does=deed, changes=True,
+                       version=version, check="COMMANDS", codes=[0, 4, -9])
         else:
             strike(run, "main", deed)
         run.breathe("main", writer)

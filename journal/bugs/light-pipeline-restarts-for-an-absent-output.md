@@ -11,3 +11,5 @@
 **Test.** `AbsentOutputTest` failed without the fix.
 
 **Cost.** Such an epoch may stage what 100,000 events make, and is as long as the wait.
+
+**Later.** A tester found that `stop` then took 30 s while the output was away, where it had taken 3. A stopped pipeline no longer waits, and `AbsentOutputTest.aStopDoesNotWaitForTheOutput` failed without that.

@@ -10,3 +10,5 @@
 
 - **A copy of both on a second server** would remove the cause. But backups, restores and users' access policies treat the secret by its name, and release 0.7.0 would not know the copy for a secret. A changed secret also needs the list of keys, which takes every server.
 - **Listing what the other servers' manifests say** needs no secret. But it can't say whether a pipeline runs, and lacks those of the bad server. To meet the scenario's 15 s it would also have to give up on a slow server, which today yields a whole answer.
+
+**An independent check** by a model found this only partly sound. The manual's policies cover all of `private/`, so they would cover a copy there. Level 8 can gate that copy, and it need be read only when the first server is away. The wait of 80 s could be shortened by itself. So a fix is left to try.

@@ -57,6 +57,14 @@ class AbsentOutputTest {
   }
 
   @Test
+  void aStopDoesNotWaitForTheOutput() {
+    long start = rig.time.now();
+    world.call(new Request.Switch("p", true, 0));
+    rig.timeUntil(() -> !runs());
+    assertThat(rig.time.now() - start).isLessThan(5_000);
+  }
+
+  @Test
   void aDrainDoesNotWaitForTheOutput() {
     long start = rig.time.now();
     world.call(new Request.Drain(rig.leader("p").member.address(), false));

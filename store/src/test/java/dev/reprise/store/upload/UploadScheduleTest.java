@@ -279,7 +279,7 @@ class UploadScheduleTest {
   /** And in these two. */
   @Test
   void theyAlsoDoBesideANeighboursOldCommit() {
-    double behind = logsBehindBesideAnOldCommit(0.8, 0.8);
+    double behind = logsBehindBesideAnOldCommit(0.8, Double.NaN);
 
     KnownBug.breaks(() -> assertThat(behind).isLessThan(2 * EPOCH));
   }
