@@ -449,7 +449,8 @@ public final class Leader {
   }
 
   private void stepAttempt(Attempt current, History now) {
-    if (publisher.stalled(now, () -> current.hasDoneLittle() && !now.stopped() && !movePolicy.isPressing())) {
+    if (publisher.stalled(
+        now, () -> current.hasDoneLittle() && !now.stopped() && !movePolicy.isPressing())) {
       current.close(Outcome.ended("its output could not be published"));
     }
     overfull.step(current, now);

@@ -174,7 +174,8 @@ class OriginChangesTest {
   /** The host of a Flink function does both. */
   @ParameterizedTest
   @CsvSource({"held", "p.clock().millis()"})
-  void noParameterCountsWhereAFunctionOnlyHoldsAMethodOrReadsTheClock(String used) throws IOException {
+  void noParameterCountsWhereAFunctionOnlyHoldsAMethodOrReadsTheClock(String used)
+      throws IOException {
     Path jar =
         jarOf(
             PROGRAM
