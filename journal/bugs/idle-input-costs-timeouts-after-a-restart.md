@@ -16,3 +16,5 @@
 **Tests.** All four cases of `RestartedStampsModelTest.norBesideAPartitionThatWasIdle` fail without it, and both of `IdleAtRestartTest`, which also runs trials.
 
 **Cost.** Such a pipeline's first commit after a restart or an upgrade comes up to 5 s later, or after `idle` if that is shorter. An idle partition that shares its task with the awake one still counts as merged with it during its grace, as it does when both were idle and one wakes.
+
+**Left open with clock timers.** A tester showed that the wait made a heartbeat 5.2 s late after a plain upgrade, so that a clock timer gave a false alarm. Holding the timers back is not enough, since one that is due fires before its key's next record. So a pipeline with any clock timer does not wait, and keeps this bug as 0.7.0 has it. `recordsWaitForItOnlyWhereNoClockTimerCanRing` failed without that.

@@ -44,6 +44,11 @@ final class Linger {
         .anyMatch(Scripted.EXPIRY_TIMERS::equals);
   }
 
+  /** Whether a record's wait could show in what any of its operators does. */
+  static boolean hasClockTimers(Dataflow dataflow) {
+    return dataflow.stages().stream().flatMap(it -> clockTimersOf(it.logic())).findAny().isPresent();
+  }
+
   private static Stream<String> clockTimersOf(Logic logic) {
     return logic instanceof Logic.Processed<?, ?, ?, ?> process
         ? process.fields().stream()

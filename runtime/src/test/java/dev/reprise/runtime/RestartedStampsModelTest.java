@@ -9,6 +9,9 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.StateField;
+import dev.reprise.data.record.Rule;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.fixtures.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One ordered partition gives all its timeouts beside a second input that has ended or is idle,
@@ -55,6 +59,7 @@ class RestartedStampsModelTest {
 
   private static final class Watch implements PipelineDefinition {
     final Second second;
+    boolean hasClockTimers;
     volatile String slowOperator = "none";
     volatile CountDownLatch mayOpen = new CountDownLatch(0);
 
@@ -85,7 +90,7 @@ class RestartedStampsModelTest {
             case IDLE_BEHIND_AN_OPERATOR, IDLE_FILE_BEHIND_AN_OPERATOR ->
                 byDevice(pings.union(byDevice(other).operator("latest").filter(_ -> false)));
           };
-      keyed
+      (hasClockTimers ? keyed.keeping(StateField.clockTimers("alarms", Long.class)) : keyed)
           .process(
               "watch",
               Long.class,
@@ -127,6 +132,23 @@ class RestartedStampsModelTest {
   @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*FILE.*")
   void norBesideAPartitionThatWasIdle(Second second) throws Exception {
     restartTwice(new Watch(second), new Random(second.name().hashCode()), null);
+  }
+
+  /** Clock timers would ring for a silence that only the wait had made. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsWaitForItOnlyWhereNoClockTimerCanRing(boolean hasClockTimers) throws Exception {
+    var watch = new Watch(Second.IDLE_FILE_UNION);
+    watch.hasClockTimers = hasClockTimers;
+    try (var run = begin(watch)) {
+      commitUpToTheSecondInputsRest(run.start(1), true);
+      Dataflow dataflow = Dataflow.of(watch, Map.of());
+
+      assertThat(
+              IdleAtRestart.mustKeepQuiet(
+                  dataflow, run.plan, "other", 1, run.snapshots, Rule.CURRENT))
+          .isEqualTo(!hasClockTimers);
+    }
   }
 
   /** The pings come while the idle partition's task is between two nodes. */
