@@ -15,7 +15,8 @@ import java.util.Set;
 /**
  * After a restart, partitions that were idle have a grace in which to show news. If their task said
  * meanwhile that it is awake, the records of another task's partition would count as merged. Saying
- * nothing holds the first barrier up, so it does that only where those could be alone, and where no clock timer would ring during the wait.
+ * nothing holds the first barrier up, so it does that only where those could be alone, and where no
+ * clock timer would ring during the wait.
  */
 final class IdleAtRestart {
   private IdleAtRestart() {}
@@ -26,7 +27,9 @@ final class IdleAtRestart {
    */
   static boolean mustKeepQuiet(
       Dataflow dataflow, Plan plan, String input, long own, List<TaskSnapshot> epoch, int rules) {
-    if (!Rule.FIRST_WORDS.isIn(rules) || dataflow.isUntimed(plan, input) || Linger.hasClockTimers(dataflow)) {
+    if (!Rule.FIRST_WORDS.isIn(rules)
+        || dataflow.isUntimed(plan, input)
+        || Linger.hasClockTimers(dataflow)) {
       return false;
     }
     Map<String, Set<String>> timedInputs = new HashMap<>();

@@ -46,7 +46,10 @@ final class Linger {
 
   /** Whether a record's wait could show in what any of its operators does. */
   static boolean hasClockTimers(Dataflow dataflow) {
-    return dataflow.stages().stream().flatMap(it -> clockTimersOf(it.logic())).findAny().isPresent();
+    return dataflow.stages().stream()
+        .flatMap(it -> clockTimersOf(it.logic()))
+        .findAny()
+        .isPresent();
   }
 
   private static Stream<String> clockTimersOf(Logic logic) {
