@@ -17,3 +17,5 @@
 That still passed a misspelt field beneath a map of maps, or beneath a key. Each path is now followed through the file's type, and may name one key for each map (`soIsOneInAMapOfMapsOrBeneathAKey`, which failed before). Names alone can't tell `m.byer.id` from the key `byer`, so from plan version 3 the script's list also marks where it reads a map.
 
 **Left.** A tester, a model, found that [a map which is read as a row gives Base64](../../faults/known/sql/parquet-map-read-as-a-row-gives-base64.sh) for unmarked bytes, as in 0.7.0. The script's `text=` names the key, so it matches no field of the file. `TextFields` gives all of a map's values one type, while a row may read one key as text and another as bytes. A fix would also change what running scripts get, so it needs a plan rule. None was tried.
+
+**Two faults of the marks,** which a tester, a model, found before the release. A file's row of rows was refused if it was read as a map, and so was the row beneath a map's key. Release 0.7.0 read both. The search now follows a mark in both places (`aRowOfRowsCanBeReadAsAMap`, `theRowBeneathAKeyCanBeReadAsAMap`).

@@ -59,23 +59,26 @@ final class AbsentColumns {
     /**
      * A file does not declare the fields within JSON, or a map's keys, so it may have any.
      *
-     * @param maps how many of the file's maps at this path the type lies in
+     * @param maps how many of the file's maps, or rows read as maps, at this path the type lies in
      */
     private boolean isIn(String at, RowSchema.Type type, int maps) {
       if (!path.startsWith(at + ".")) {
         return path.equals(at);
       }
+      boolean readAsMap = maps < Collections.frequency(expected, at + Scripted.MAP_MARK);
       return switch (type.name()) {
         case JSON -> true;
         case LIST -> isIn(at, type.parts().getLast().type(), maps);
         case MAP -> {
           RowSchema.Type values = type.parts().getLast().type();
-          boolean readAsMap = maps < Collections.frequency(expected, at + Scripted.MAP_MARK);
           yield !endsInRows(values)
               || isIn(at, values, maps + 1)
               || (!readAsMap && isBeneathKey(at, values));
         }
-        default -> isAmong(at + ".", type.parts());
+        default ->
+            isAmong(at + ".", type.parts())
+                || (readAsMap
+                    && type.parts().stream().anyMatch(it -> isIn(at, it.type(), maps + 1)));
       };
     }
 
@@ -87,7 +90,8 @@ final class AbsentColumns {
               .min(Comparator.comparingInt(String::length))
               .orElse(null);
       return key == null
-          ? expected.stream().anyMatch(it -> it.startsWith(path + "."))
+          ? expected.contains(path + Scripted.MAP_MARK)
+              || expected.stream().anyMatch(it -> it.startsWith(path + "."))
           : isIn(key, values, 0);
     }
 

@@ -184,6 +184,26 @@ class ForeignTablesIT {
   }
 
   @Test
+  void aRowOfRowsCanBeReadAsAMap() throws Exception {
+    DuckDb.run(
+        "COPY (SELECT {'home': {'zip': 1}, 'work': {'zip': 2}} s) TO '%s/a.parquet'"
+            .formatted(Files.createDirectory(dir.resolve("t"))));
+
+    assertThat(select("s['work'].zip", "s MAP<STRING, ROW<zip INT>>")).containsExactly("[2]");
+    assertThatThrownBy(() -> select("s", "s MAP<STRING, ROW<zap INT>>"))
+        .hasMessageContaining("has the column s.zap,");
+  }
+
+  @Test
+  void theRowBeneathAKeyCanBeReadAsAMap() throws Exception {
+    DuckDb.run(
+        "COPY (SELECT MAP {'home': {'zip': 1}} m) TO '%s/a.parquet'"
+            .formatted(Files.createDirectory(dir.resolve("t"))));
+
+    assertThat(select("m.home['zip']", "m ROW<home MAP<STRING, INT>>")).containsExactly("[1]");
+  }
+
+  @Test
   void jsonThatIsNotUtf8IsNoMap() throws Exception {
     var schema = MessageTypeParser.parseMessageType("message m { required binary j (JSON); }");
     Path file = Files.createDirectory(dir.resolve("t")).resolve("part-0");
