@@ -12,7 +12,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlKind;
 
 /**
  * Finds the INSERTs of one table between which a row can move, since they read the same input.
@@ -35,8 +39,8 @@ record MeetingInserts(List<Table> inputs) {
   }
 
   private boolean meet(InsertPlan a, InsertPlan b) {
-    List<Table> keysOfA = sourcesOf(a.key(), a.query()).toList();
-    List<Table> keysOfB = sourcesOf(b.key(), b.query()).toList();
+    List<Table> keysOfA = sourcesOf(a.key(), a.query(), false).toList();
+    List<Table> keysOfB = sourcesOf(b.key(), b.query(), false).toList();
     List<Table> ofA = Rivals.tablesOf(a.query()).toList();
     List<Table> ofB = Rivals.tablesOf(b.query()).toList();
     if (Collections.disjoint(names(keysOfA), names(ofB))
@@ -47,7 +51,35 @@ record MeetingInserts(List<Table> inputs) {
     // An appended row never leaves, so a dump is not merged for sharing a dimension.
     return (LeavingRows.mayUpdate(a.query()) && LeavingRows.mayUpdate(b.query()))
         ? overlap(ofA, ofB)
-        : overlap(keysOfA, ofB) || overlap(ofA, keysOfB);
+        : overlap(keysOfA, ofB)
+            || overlap(ofA, keysOfB)
+            || overlap(withItsKey(a), takingRowsFrom(b.query()).toList())
+            || overlap(withItsKey(b), takingRowsFrom(a.query()).toList());
+  }
+
+  /** The tables that give its key, or are joined by it. */
+  private static List<Table> withItsKey(InsertPlan insert) {
+    return sourcesOf(insert.key(), insert.query(), true).toList();
+  }
+
+  /** The tables whose records may take back a row that the step has given. */
+  private static Stream<Table> takingRowsFrom(PlanStep step) {
+    if (!LeavingRows.mayUpdate(step)) {
+      return Stream.empty();
+    }
+    return switch (step) {
+      case PlanStep.Calc _, PlanStep.Union _ ->
+          step.inputs().stream().flatMap(MeetingInserts::takingRowsFrom);
+      case PlanStep.Join it ->
+          Stream.concat(
+              it.type().generatesNullsOnLeft()
+                  ? Rivals.tablesOf(it.left())
+                  : takingRowsFrom(it.left()),
+              it.type().generatesNullsOnRight()
+                  ? Rivals.tablesOf(it.right())
+                  : takingRowsFrom(it.right()));
+      default -> Rivals.tablesOf(step);
+    };
   }
 
   /** Whether one of the later tables waits for one of the earlier, if only through others. */
@@ -78,29 +110,46 @@ record MeetingInserts(List<Table> inputs) {
     return tables.stream().map(Table::name).collect(toSet());
   }
 
-  /** The tables that these columns may come from. */
-  private static Stream<Table> sourcesOf(Collection<Integer> columns, PlanStep step) {
+  /** The tables that these columns may come from, or if {@code orEqual}, be equal to in a join. */
+  private static Stream<Table> sourcesOf(
+      Collection<Integer> columns, PlanStep step, boolean orEqual) {
     if (columns.isEmpty()) {
       return Stream.empty();
     }
     return switch (step) {
       case PlanStep.Calc it ->
-          sourcesOf(Rex.used(columns.stream().map(it.values()::get).toList()), it.input());
-      case PlanStep.Union it -> it.inputs().stream().flatMap(input -> sourcesOf(columns, input));
+          sourcesOf(Rex.used(columns.stream().map(it.values()::get).toList()), it.input(), orEqual);
+      case PlanStep.Union it ->
+          it.inputs().stream().flatMap(input -> sourcesOf(columns, input, orEqual));
       case PlanStep.Aggregate it when Collections.max(columns) < it.keys().size() ->
-          sourcesOf(columns.stream().map(it.keys()::get).toList(), it.input());
+          sourcesOf(columns.stream().map(it.keys()::get).toList(), it.input(), orEqual);
       case PlanStep.Rank it when Collections.max(columns) < it.input().fields().size() ->
-          sourcesOf(columns, it.input());
+          sourcesOf(columns, it.input(), orEqual);
       case PlanStep.Join _, PlanStep.TemporalJoin _ -> {
         PlanStep left = step.inputs().getFirst();
         int width = left.fields().size();
+        Collection<Integer> all =
+            orEqual && step instanceof PlanStep.Join join ? withEquals(columns, join) : columns;
         yield Stream.concat(
-            sourcesOf(columns.stream().filter(it -> it < width).toList(), left),
+            sourcesOf(all.stream().filter(it -> it < width).toList(), left, orEqual),
             sourcesOf(
-                columns.stream().filter(it -> it >= width).map(it -> it - width).toList(),
-                step.inputs().getLast()));
+                all.stream().filter(it -> it >= width).map(it -> it - width).toList(),
+                step.inputs().getLast(),
+                orEqual));
       }
       default -> Rivals.tablesOf(step);
     };
+  }
+
+  private static Set<Integer> withEquals(Collection<Integer> columns, PlanStep.Join join) {
+    Set<Integer> all = new TreeSet<>(columns);
+    for (RexNode part : RelOptUtil.conjunctions(join.condition())) {
+      Set<Integer> compared = Rex.used(List.of(part));
+      if ((part.isA(SqlKind.EQUALS) || part.isA(SqlKind.IS_NOT_DISTINCT_FROM))
+          && !Collections.disjoint(compared, columns)) {
+        all.addAll(compared);
+      }
+    }
+    return all;
   }
 }

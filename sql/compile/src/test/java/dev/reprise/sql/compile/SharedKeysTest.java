@@ -107,6 +107,11 @@ class SharedKeysTest {
           2 | c WHERE v = 1; again WHERE v = 2
           2 | (SELECT id, COUNT(*) v FROM c GROUP BY id) WHERE v = 1; (SELECT id, COUNT(*) v FROM again GROUP BY id) WHERE v > 1
           2 | t WHERE id IN (SELECT id FROM dump); t WHERE NOT EXISTS (SELECT 1 FROM dump WHERE dump.id = t.id)
+          0 | dump WHERE id IN (SELECT id FROM t); c WHERE id IN (SELECT id FROM t)
+          0 | c WHERE id IN (SELECT id FROM other); live WHERE id IN (SELECT id FROM other)
+          0 | t WHERE v IN (SELECT v FROM c); dump WHERE v IN (SELECT v FROM c)
+          2 | (SELECT s.id, s.v FROM sent s JOIN dump d ON s.id = d.id); t WHERE NOT EXISTS (SELECT 1 FROM dump WHERE dump.id = t.id)
+          2 | sent WHERE id IN (SELECT id FROM dump); t WHERE NOT EXISTS (SELECT 1 FROM dump WHERE dump.id = t.id)
           2 | dump; t WHERE NOT EXISTS (SELECT 1 FROM dump WHERE dump.id = t.id)
           """)
   void insertsAreMergedIfTheyReadOneInputSideBySide(int merged, String sources) {
@@ -118,6 +123,7 @@ class SharedKeysTest {
         CREATE TABLE other WITH ('path' = 'other') LIKE c;
         CREATE TABLE live WITH ('path' = 'live', 'scan.after' = 'c') LIKE c;
         CREATE TABLE resumed WITH ('scan.after' = 'c') LIKE c;
+        CREATE TABLE sent WITH ('path' = 'sent') LIKE t;
         CREATE TABLE dump WITH ('path' = 'dump', 'scan.after' = 't') LIKE t;
         """
             + (";" + sources).replace(";", "; INSERT INTO ids SELECT id, v FROM ").substring(1);
