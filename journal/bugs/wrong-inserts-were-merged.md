@@ -16,8 +16,4 @@
 
 **Cost.** The merge keeps an appending INSERT's last row for each key. Two declarations count as one input only if they spell its place alike.
 
-**Left.** The same tester found that [a dump and a keyed stream under one `UNION ALL`](../../faults/known/sql/union-with-a-dump-keeps-deleted-rows.sh) keep a deleted row, as in 0.7.0. The union's operator holds both rows, and shows the dump's when the stream retracts its own. To tell that from two branches that both give a key, it would have to store each row's branch. No fix was tried.
-
-**A fault of the fix,** which the next tester, a model, found. Rows were still lost, as in 0.7.0, if the shared input was only joined by the key. A join's equality now counts too, but only for an input that can take a row back, so a dump that shares a plain list of keys stays apart. `SharedKeysTest` has a row for each.
-
-**Left.** The same tester showed that [a merge which starts empty](../../faults/known/sql/merge-that-starts-empty-deletes-anothers-row.sh) at the move to plan version 3 deletes a key that another INSERT gave before the move. `MergedInserts.mayStartEmpty` could ask whenever there are lanes, but that would also stop the upgrade of INSERTs that are exclusive and can't be proved so. It was not tried.
+The same tester moved a script from plan version 2 to 3. Its new merge started empty, so one INSERT deleted 1,000 keys that another had given before the move. Nothing has those rows, so the move now asks first, unless the INSERTs are proved exclusive or only filter their input (`UpsertOutputsTest.aMergeStartsEmptyOnlyIfItNeedsNoEarlierRows`). It also asks for INSERTs that are exclusive but can't be proved so. An upgrade that keeps its version does not ask.

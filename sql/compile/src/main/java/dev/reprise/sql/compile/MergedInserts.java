@@ -54,7 +54,7 @@ record MergedInserts(List<InsertPlan> inserts, List<RowFlow> upserts, Translatio
       all = number == 0 ? numbered : all + ".union(" + numbered + ")";
     }
     boolean expires =
-        mayStartEmpty()
+        settlesDoubtsAlone()
             && inserts.stream()
                 .anyMatch(it ->
                     !it.settings().stateTtl().isZero() && !UnitedBranches.neverExpire(it.query()));
@@ -102,11 +102,22 @@ record MergedInserts(List<InsertPlan> inserts, List<RowFlow> upserts, Translatio
   }
 
   /**
-   * Whether the operator can do without the INSERTs' earlier rows. It can't if one may doubt a key
-   * at a change that another, such as a join, gives no sign of.
+   * Whether the operator can do without the INSERTs' earlier rows. It can't if one may take a key
+   * back that another gave before, and does not give again.
    */
-  boolean mayStartEmpty() {
-    return inserts.stream().allMatch(it -> Calcs.scanBeneath(it.query()) != null)
+  boolean mayStartEmpty(boolean keysMayMeet) {
+    return keysMayMeet ? onlyScan() : settlesDoubtsAlone();
+  }
+
+  private boolean onlyScan() {
+    return inserts.stream().allMatch(it -> Calcs.scanBeneath(it.query()) != null);
+  }
+
+  /**
+   * Not if one INSERT may doubt a key at a change that another, such as a join, gives no sign of.
+   */
+  private boolean settlesDoubtsAlone() {
+    return onlyScan()
         || inserts.stream()
             .flatMap(it -> Rivals.filtered(it.query()).stream())
             .allMatch(Table::hasExactChanges);

@@ -240,7 +240,7 @@ final class Translator implements Translation {
             .map(Branch::meaning)
             .filter(Objects::nonNull)
             .reduce(Meaning.NONE, Meaning::and),
-        merge.mayStartEmpty());
+        merge.mayStartEmpty(!lanes.isEmpty()));
     for (String lane : lanes) {
       askOnlyWhetherLate.add(JavaSource.quote(lane));
       outline.addOrdering(lane, first.place(), "write one more of a key's rows", "nothing");

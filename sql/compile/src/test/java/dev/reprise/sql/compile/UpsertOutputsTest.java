@@ -183,6 +183,29 @@ class UpsertOutputsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"ev, true", "ev GROUP BY id HAVING COUNT(*) > 1, false"})
+  void aMergeStartsEmptyOnlyIfItNeedsNoEarlierRows(String other, boolean asks) {
+    String text =
+        TABLES.formatted(UPSERTS, UPSERTS)
+            + """
+            CREATE TABLE ev (id INT NOT NULL) WITH ('connector' = 'filesystem', 'path' = 'e', 'format' = 'csv');
+            INSERT INTO o SELECT id, 0, 'a' FROM %s;
+            INSERT INTO o SELECT id, 1, 'b' FROM ev GROUP BY id HAVING COUNT(*) = 1
+            """
+                .formatted(other);
+    try (var test = TestPipeline.of(SqlScript.of("SET 'reprise.plan-version' = '2';" + text))) {
+      test.sendLines("ev", "1\n").run();
+      SqlScript moved = SqlScript.of("SET 'reprise.plan-version' = '3';" + text);
+      if (asks) {
+        assertThatThrownBy(() -> test.upgrade(moved)).hasMessageContaining("o-merge-of-2");
+      } else {
+        test.upgrade(moved).sendLines("ev", "1\n");
+        assertThat(text(test.messages("o").getLast())).contains("\"n\":0");
+      }
+    }
+  }
+
   @Test
   void aJoinOnTheKeyShouldSendNoTombstoneForAnUpdate() {
     String script =
