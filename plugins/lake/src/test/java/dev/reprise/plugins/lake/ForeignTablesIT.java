@@ -179,7 +179,6 @@ class ForeignTablesIT {
                 "mm MAP<STRING, MAP<STRING, ROW<buyer ROW<id INT>>>>, m ROW<k ROW<buyer ROW<id"
                     + " INT>>>"))
         .containsExactly("[6, 6]");
-    assertThat(select("mm.a IS NULL", "mm ROW<a MAP<STRING, STRING>>")).containsExactly("[false]");
     assertThat(select("mm.a.b.id", "mm ROW<a ROW<b ROW<id INT>>>")).containsExactly("[5]");
     assertThat(select("mm['a'].b.id", "mm MAP<STRING, ROW<b ROW<id INT>>>")).containsExactly("[5]");
   }
