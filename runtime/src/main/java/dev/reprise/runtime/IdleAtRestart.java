@@ -29,7 +29,7 @@ final class IdleAtRestart {
       Dataflow dataflow, Plan plan, String input, long own, List<TaskSnapshot> epoch, int rules) {
     if (!Rule.FIRST_WORDS.isIn(rules)
         || dataflow.isUntimed(plan, input)
-        || Linger.hasClockTimers(dataflow)) {
+        || !dataflow.clockTimers().isEmpty()) {
       return false;
     }
     Map<String, Set<String>> timedInputs = new HashMap<>();

@@ -1,12 +1,9 @@
 package dev.reprise.runtime;
 
-import dev.reprise.api.StateField;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.connect.OutputUrl;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.graph.Logic;
 import dev.reprise.store.manifest.Submission;
-import java.util.stream.Stream;
 
 /**
  * How long a pipeline's records may wait for company at each step: in their input, in a task's
@@ -28,8 +25,7 @@ final class Linger {
       return 0;
     }
     long spanMillis =
-        dataflow.stages().stream()
-            .flatMap(it -> clockTimersOf(it.logic()))
+        dataflow.clockTimers().stream()
             .mapToLong(
                 it -> it.equals(Scripted.EXPIRY_TIMERS) ? dataflow.shortestLifetimeMillis() : 0)
             .reduce(submission.longestEpochMillis(), Math::min);
@@ -39,24 +35,6 @@ final class Linger {
 
   /** Whether it has a script's operator whose state has a lifetime. */
   static boolean stateExpires(Dataflow dataflow) {
-    return dataflow.stages().stream()
-        .flatMap(it -> clockTimersOf(it.logic()))
-        .anyMatch(Scripted.EXPIRY_TIMERS::equals);
-  }
-
-  /** Whether a record's wait could show in what any of its operators does. */
-  static boolean hasClockTimers(Dataflow dataflow) {
-    return dataflow.stages().stream()
-        .flatMap(it -> clockTimersOf(it.logic()))
-        .findAny()
-        .isPresent();
-  }
-
-  private static Stream<String> clockTimersOf(Logic logic) {
-    return logic instanceof Logic.Processed<?, ?, ?, ?> process
-        ? process.fields().stream()
-            .filter(field -> field instanceof StateField.OfTimers<?> it && it.onClock())
-            .map(StateField::name)
-        : Stream.empty();
+    return dataflow.clockTimers().contains(Scripted.EXPIRY_TIMERS);
   }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -151,6 +152,31 @@ class RestartedStampsModelTest {
     }
   }
 
+  /** The clock that times the grace stands still once both inputs are idle. */
+  @Test
+  void norDoTheyWaitOutAGraceThere() throws Exception {
+    var watch = new Watch(Second.IDLE_FILE_UNION);
+    watch.hasClockTimers = true;
+    try (var run = begin(watch, "200ms")) {
+      var millis = new AtomicLong();
+      run.worker.clock = millis::get;
+      run.start(1)
+          .until(
+              "idleness",
+              () -> {
+                millis.addAndGet(100);
+                run.commit();
+                return run.snapshots.stream().allMatch(it -> it.idleUpTo() != null);
+              });
+      long before = run.gauges().getLast().events();
+
+      ping(dir.resolve("in/a"), new Random(1));
+
+      run.until("the pings", () -> run.gauges().getLast().events() >= before + PINGS);
+      assertThat(run.gauges().getLast().operator()).isEqualTo("watch");
+    }
+  }
+
   /** The pings come while the idle partition's task is between two nodes. */
   @Test
   void norShouldAnyBeWhileAnIdlePartitionMoves() throws Exception {
@@ -193,6 +219,10 @@ class RestartedStampsModelTest {
   }
 
   private LocalPipeline begin(Watch watch) throws Exception {
+    return begin(watch, "never");
+  }
+
+  private LocalPipeline begin(Watch watch, String firstIdlesAfter) throws Exception {
     boolean idles = watch.second.name().startsWith("IDLE");
     Path in = Files.createDirectory(dir.resolve("in"));
     Path other = Files.createDirectory(dir.resolve("other"));
@@ -203,7 +233,7 @@ class RestartedStampsModelTest {
     } else if (!idles || watch.second.name().contains("FILE")) {
       Files.writeString(other.resolve("a"), line(0, 500));
     }
-    var run = new LocalPipeline(watch, in + "?follow=true&idle=never");
+    var run = new LocalPipeline(watch, in + "?follow=true&idle=" + firstIdlesAfter);
     run.otherInputs.put("other", other + (idles ? "?follow=true&idle=200ms" : ""));
     return run;
   }

@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.StateField;
 import dev.reprise.api.internal.PlanRule;
 import dev.reprise.api.internal.Scripted;
 import dev.reprise.data.record.Rule;
@@ -252,6 +253,18 @@ public final class Dataflow {
   /** As {@link Scripted#shortestLifetimeMillis}. */
   public long shortestLifetimeMillis() {
     return script == null ? 0 : script.shortestLifetimeMillis();
+  }
+
+  /** The names of all its operators' fields of clock timers. */
+  public List<String> clockTimers() {
+    return stages().stream()
+        .flatMap(it ->
+            it.logic() instanceof Logic.Processed<?, ?, ?, ?> process
+                ? process.fields().stream()
+                : Stream.<StateField<?>>empty())
+        .filter(field -> field instanceof StateField.OfTimers<?> it && it.onClock())
+        .map(StateField::name)
+        .toList();
   }
 
   /** As {@link Scripted#neededHeaders}. */

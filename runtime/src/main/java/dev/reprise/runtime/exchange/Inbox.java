@@ -97,6 +97,8 @@ public final class Inbox {
   /** Whether a sender that has input says so first, as {@link Outlet#say} does. */
   private boolean awakeComesFirst;
 
+  private boolean awaitsGrace = true;
+
   /** The channels of tables that have yet to reach the watermark that the task started at. */
   private final BitSet tablesBehind = new BitSet();
 
@@ -173,6 +175,11 @@ public final class Inbox {
   void awaitTasksOf(String sender) {
     channelsOf(sender).forEach(paced::set);
     watermarks.unheard.or(paced);
+  }
+
+  /** Has records wait for first words alone. Those that come during a grace count as merged. */
+  void awaitNoGrace() {
+    awaitsGrace = false;
   }
 
   /** Takes every channel for unknown until it has spoken, since it may have ended long ago. */
@@ -267,7 +274,7 @@ public final class Inbox {
   /** The next batch of this epoch, or null if none is here. */
   public @Nullable Arrival poll() {
     while (true) {
-      if (!early.isEmpty() && !watermarks.mayBeAlone(early.getFirst().channel)) {
+      if (!early.isEmpty() && !watermarks.mayBeAlone(early.getFirst().channel, awaitsGrace)) {
         early.reversed().forEach(released::addFirst);
         early.clear();
       }
@@ -377,7 +384,7 @@ public final class Inbox {
 
   private boolean isEarly(Arrival next) {
     return early.isEmpty()
-        ? paced.get(next.channel) && next.batch.length() > 0 && watermarks.mayBeAlone(next.channel)
+        ? paced.get(next.channel) && next.batch.length() > 0 && watermarks.mayBeAlone(next.channel, awaitsGrace)
         : next.channel == early.getFirst().channel;
   }
 

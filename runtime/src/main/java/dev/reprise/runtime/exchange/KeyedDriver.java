@@ -107,10 +107,14 @@ public final class KeyedDriver {
     if (allSpeak) {
       inbox.awaitFirstWords();
     }
+    boolean hasOneSource = senders.size() == 1 && senders.getFirst().kind() == Plan.Kind.SOURCE;
+    if (!hasOneSource && !dataflow.clockTimers().isEmpty()) {
+      inbox.awaitNoGrace(); // They would ring for a silence that only the wait had made.
+    }
     for (Plan.Operator sender : senders) {
       if (use.needsStamps()
           && TimeUse.mayStamp(dataflow, plan, sender, sendersRules)
-          && (allSpeak || (senders.size() == 1 && sender.kind() == Plan.Kind.SOURCE))) {
+          && (allSpeak || hasOneSource)) {
         inbox.awaitTasksOf(sender.name());
       }
     }

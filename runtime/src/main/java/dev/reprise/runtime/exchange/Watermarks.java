@@ -329,16 +329,16 @@ final class Watermarks {
 
   /**
    * Whether the only channels of other groups that hold the watermark back are those that may turn
-   * out to be idle: the {@link #unheard}, and those that are having their grace.
+   * out to be idle: the {@link #unheard}, and if {@code graceCounts}, those that are having theirs.
    */
-  boolean mayBeAlone(int channel) {
+  boolean mayBeAlone(int channel, boolean graceCounts) {
     boolean inDoubt = false;
     for (int other = 0; (inGrace || !unheard.isEmpty()) && other < byChannel.length; other++) {
       if (groups[other] != groups[channel]) {
         if (isAwake(other) && !unheard.get(other)) {
           return false;
         }
-        inDoubt |= isAwake(other) || (inGrace && idleChannels.get(other));
+        inDoubt |= isAwake(other) || (graceCounts && inGrace && idleChannels.get(other));
       }
     }
     return inDoubt;
