@@ -53,8 +53,17 @@ record MeetingInserts(List<Table> inputs) {
         ? overlap(ofA, ofB)
         : overlap(keysOfA, ofB)
             || overlap(ofA, keysOfB)
-            || overlap(withItsKey(a), takingRowsFrom(b.query()).toList())
-            || overlap(withItsKey(b), takingRowsFrom(a.query()).toList());
+            || mayTakeRows(a, b, keysOfB)
+            || mayTakeRows(b, a, keysOfA);
+  }
+
+  /**
+   * Whether one record may add a row to the first and take it from the other. A merge would undo
+   * the deletions of a change stream that gives the other's keys, so those count for more.
+   */
+  private boolean mayTakeRows(InsertPlan taker, InsertPlan other, List<Table> othersKeys) {
+    return othersKeys.stream().allMatch(it -> it.changes() == Table.Changes.INSERTS)
+        && overlap(withItsKey(taker), takingRowsFrom(other.query()).toList());
   }
 
   /** The tables that give its key, or are joined by it. */

@@ -112,6 +112,7 @@ class SharedKeysTest {
           0 | t WHERE v IN (SELECT v FROM c); dump WHERE v IN (SELECT v FROM c)
           2 | (SELECT s.id, s.v FROM sent s JOIN dump d ON s.id = d.id); t WHERE NOT EXISTS (SELECT 1 FROM dump WHERE dump.id = t.id)
           2 | sent WHERE id IN (SELECT id FROM dump); t WHERE NOT EXISTS (SELECT 1 FROM dump WHERE dump.id = t.id)
+          0 | (SELECT s.id, s.v FROM sent s JOIN t ON s.id = t.id); (SELECT c.id, c.v FROM c LEFT JOIN t ON c.id = t.id)
           2 | dump; t WHERE NOT EXISTS (SELECT 1 FROM dump WHERE dump.id = t.id)
           """)
   void insertsAreMergedIfTheyReadOneInputSideBySide(int merged, String sources) {
