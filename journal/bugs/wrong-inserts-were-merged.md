@@ -17,3 +17,5 @@
 **Cost.** The merge keeps an appending INSERT's last row for each key. Two declarations count as one input only if they spell its place alike.
 
 The same tester moved a script from plan version 2 to 3. Its new merge started empty, so one INSERT deleted 1,000 keys that another had given before the move. Nothing has those rows, so the move now asks first, unless the INSERTs are proved exclusive or only filter their input (`UpsertOutputsTest.aMergeStartsEmptyOnlyIfItNeedsNoEarlierRows`). It also asks for INSERTs that are exclusive but can't be proved so. An upgrade that keeps its version does not ask.
+
+**Left.** The same tester found that [a dump and a keyed stream under one `UNION ALL`](../../faults/known/sql/union-with-a-dump-keeps-deleted-rows.sh) keep a deleted row, as in 0.7.0. The union's operator holds both rows, and shows the dump's when the stream retracts its own. To tell that from two branches that both give a key, it would have to store each row's branch. No fix was tried.
