@@ -1,6 +1,6 @@
 # Why timeouts and the default zone have no safer default
 
-Two warnings in the manual admit results that depend on something other than the input. Neither was mended. These are arguments, and nothing here was measured.
+Two warnings in the manual admit results that depend on something other than the input. Neither was mended. These are arguments, and nothing here was measured. [An independent check](independent-checks-of-0.8.0.md) found fixes left to try for both, so they are known issues.
 
 ## Timeouts depend on how fast merged input is read
 

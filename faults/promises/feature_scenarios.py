@@ -68,7 +68,7 @@ def moves(run):
     try_unchanged(run, "main")
 
 
-def flink(run):
+def flink(run, keep_state=False):
     """Flink's functions, with five kinds of state, timers and a window, through faults, moves, a rescale and an upgrade."""
     run.start([it for it in ALWAYS if it != "STATE"] + STRUCK + ["HOSTED", "NOT_LATE", "RECOVERS", "VERSIONS", "TRIES"], nodes=3, java_options=RESTLESS)
     run.box.jar, writer = run.box.compile_flink(), run.writer(rate=1000)
@@ -78,17 +78,22 @@ def flink(run):
             rescale(run, "main")
         elif deed == "upgrade":
             version = run.next_version()
-            # A hosted function before the keys reads `v`, so the upgrade must ask about them.
             upgrade = "upgrade", "main", "--set", f"v={version}", "--json"
-            run.insist(*upgrade, check="COMMANDS", codes=[2], says="the code that its keys come from is different")
-            run.struck("main", "Upgraded", *upgrade, "--keep-state", "timing", "--keep-state", "totals", does=deed, changes=True,
-                       version=version, check="COMMANDS", codes=[0, 4, -9])
+            if keep_state:
+                run.insist(*upgrade, check="COMMANDS", codes=[2], says="the code that its keys come from is different")
+                upgrade += "--keep-state", "timing", "--keep-state", "totals"
+            run.struck("main", "Upgraded", *upgrade, does=deed, changes=True, version=version, check="COMMANDS", codes=[0, 4, -9])
         else:
             strike(run, "main", deed)
         run.breathe("main", writer)
     run.drain(["main"], writer)
     run.inspect(["main"], scan=False, get=False)
     try_unchanged(run, "main")
+
+
+def flink_keeping_state(run):
+    """The same, with an answer to the question that `upgrade` asks, since a hosted function before the keys reads `v`."""
+    flink(run, keep_state=True)
 
 
 def sending(run):

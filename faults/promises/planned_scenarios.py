@@ -254,4 +254,5 @@ def lasting(run):
 
 
 SCENARIOS = {**feature_scenarios.SCENARIOS, **{it.__name__.replace("_", "-"): it for it in [
-    rolling, drain_lasts, store_only, handovers, bursts, overload, narrow_link, lossy, *[lasting] * ("KAFKA_JARS" in os.environ)]}}
+    rolling, drain_lasts, store_only, handovers, bursts, overload, narrow_link, lossy, *[lasting] * ("KAFKA_JARS" in os.environ),
+    feature_scenarios.flink_keeping_state]}}
