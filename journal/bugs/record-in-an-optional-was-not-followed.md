@@ -11,3 +11,5 @@
 **Test.** `OriginChangesTest.anAdditionThatAKeyCanNoticeCounts` failed without the fix for an `Optional` and for a map of lists.
 
 **Cost.** A field that is added to a list's elements now [asks](added-field-or-constant-was-refused.md) where one in a nested record did, which is behind a key that can't be followed.
+
+**Left.** The next tester found that a key which [prints the whole input record](../../faults/known/upgrades/key-that-prints-its-whole-record-passes.sh) reads no field, so its digest meets no class. The digest would have to meet the type of whatever a key's function is given. That was not tried, as it would ask at most added fields.
