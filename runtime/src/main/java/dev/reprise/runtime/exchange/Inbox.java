@@ -384,7 +384,9 @@ public final class Inbox {
 
   private boolean isEarly(Arrival next) {
     return early.isEmpty()
-        ? paced.get(next.channel) && next.batch.length() > 0 && watermarks.mayBeAlone(next.channel, awaitsGrace)
+        ? paced.get(next.channel)
+            && next.batch.length() > 0
+            && watermarks.mayBeAlone(next.channel, awaitsGrace)
         : next.channel == early.getFirst().channel;
   }
 
