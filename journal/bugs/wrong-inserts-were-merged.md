@@ -21,3 +21,5 @@ The same tester moved a script from plan version 2 to 3. Its new merge started e
 **Left.** The same tester found that [a dump and a keyed stream under one `UNION ALL`](../../faults/known/sql/union-with-a-dump-keeps-deleted-rows.sh) keep a deleted row, as in 0.7.0. The union's operator holds both rows, and shows the dump's when the stream retracts its own. To tell that from two branches that both give a key, it would have to store each row's branch. No fix was tried.
 
 **A fault of that mend,** which a third tester found. A dump and a change stream that both joined one table by the key were merged, so the stream's deletions brought the dump's rows back, where 0.7.0 was right. A join's equality now counts only if no change stream gives the updating INSERT's keys, and `SharedKeysTest` has a row that failed without that. Such a pair can still lose a row that moves, and so can one that joins on [another column](../../faults/known/sql/row-that-moves-by-a-join-on-another-column-is-lost.sh). Three rounds of rules about which INSERTs meet have each left a gap. The cause is that a merge can't tell a row that left from a key that was deleted.
+
+The same tester found that the question about a merge which starts empty also comes when an INSERT of other keys is [added](../../faults/known/sql/added-insert-is-refused.sh), where 0.7.0 asked nothing. It stays, since without it rows are deleted in silence.
