@@ -262,3 +262,74 @@ These came after the landing's last commit, a617d6980:
 - Two guarantees are weaker than in 0.7.0. The fourth promise assumes a least rate of the link, and a narrow chain needs the store for lines behind a fix upstream.
 - Two bugs left the list with less than a fix. `purge` only names backups and `reprise_refused`, and what a function adds to a total is now called allowed.
 - Four thresholds were added: `status` waits 1 s for keys and 2 s for a server, recording resumes once ten epochs fit, the access log keeps 400 days, and the logs' window rests on the least rate.
+
+## The fourth landing
+
+It has the last fixes, and the checks of release 0.8.0. All who fixed and tested were models.
+
+### What is open
+
+@OPEN@ The list of class A grew, since testers found bugs that 0.7.0 has too, and a reviewer rejected the arguments for two caveats.
+The worst needs no fault: a backlog that is merged or a little out of order gives far fewer timeouts than live input. One case gives 1 of 400.
+
+**These work on 0.7.0, and no longer do:**
+
+| Class | Bug | Why the fix stayed |
+|---|---|---|
+| A | Among merged `INSERT`s, a change that is an hour behind in one epoch can leave a stale row. It was found by reading. | Without the merge, rows that move are lost. |
+| D | `upgrade` asks after some added fields, constants and `INSERT`s, and after a fix or a parameter before a key that can't be followed. | It used to accept changed keys. |
+| D | Slow reads of the store starve heavy logs, as does a busy neighbour with short epochs. Eight cases of `UploadScheduleTest` are expected failures. | [Four other mechanisms](receipts-for-logs.md) each broke the fourth promise. |
+| D | A finished pipeline bars the next that filters into its table. | `submit` can't tell that case from one that loses a row. |
+
+### The fixes
+
+| Bug | Result |
+|---|---|
+| Merged `INSERT`s let an older row win, undid deletions, or were not merged | Mended in three rounds. Two shapes of join still lose a row that moves. |
+| A misspelt field deep in a Parquet map | It is refused. |
+| A stop at an archive named too few bytes | Mended |
+| An idle input cost timeouts after a restart | Mended, but for pipelines with clock timers. The first commit can come 5 s later. |
+| A waking record waited while clock timers rang | Mended where 0.7.0 was right |
+| The order of timers' rows among tasks | Mended for one operator's timers |
+| A record in an `Optional` changed a key unasked | Mended, but for a key that prints its whole record |
+| The hung node, the false advice to restore, and the pipeline that `status` left out | Mended. The hang was staged in a test, and the fleet was not run again. |
+| Restarts while one server of the store is away | With seed 4 they fell from 7 to 0. `status` still failed in 6 of 27 calls. |
+| An idle neighbour starved logs | Mended. Its first record can now wait just after the link narrows. |
+| Large Avro blocks, the notice of skipped offsets, a hosted job's parameters, and a slow comparison in SQL | Mended. One Avro file of several large blocks still takes 5 s for 0.7.0's 2. |
+| A cancelled pipeline's slot | It is dropped at expiry, if its server is there. |
+| An added field made `upgrade` ask | **The fix was [undone](bugs/added-field-or-constant-was-refused.md),** since it let three kinds of changed key through. |
+
+The late record of `WakingBehindAStepTest` was the test's own fault. With a stalled wire it came in 93 of 100 runs, and in none once the test waited for delivery.
+
+### Testers
+
+| Part or batch | Finds | Of class A | From this round's fixes | Mended |
+|---|---|---|---|---|
+| The core, and 27 runs of the check of promises | 2 | 0 | 2 | 1 |
+| SQL and connectors | 7 | 6 | 3 | 5 |
+| The operator's tools, the roll, the tutorial and the console | 3 | 1 | 3 | 1, by undoing |
+| Upgrades, Avro and the cluster | 5 | 4 | 4 | 5, three by undoing |
+| Merged `INSERT`s, Parquet, slots and logs | 4 | 2 | 2 | 4 |
+| Idle inputs and timers' rows | 2 | 2 | 2 | 2 |
+| The mends of those | 5 | 4 | 3 | 1 |
+@T21@
+
+**No new tester has tried the last two mends:** the grace where there are clock timers, and the rule that keeps a dump apart from a change stream. Their finders' scripts are right, and the second's finder ran it.
+
+[A reviewer](independent-checks-of-0.8.0.md) read the changed tests and the arguments. `RunningClockTest` is weaker than it was, and `EarlierRowsTest`, `BehindIT` and `FleetScaleTest` are partly so. Bounds in `AdaptingTest`, `HeirsTest`, `PlacementTest` and `KeepingUpTest` are still looser than in 0.6.0.
+That page also lists the rows of classes A to C that have had neither an attempt nor an argument.
+
+### Checks
+
+The code was frozen at cd316a39b. Testers then found two regressions of class A, so it was frozen again at c9bba8d5c, which differs only by their mends. Later commits change only documents, cases and samples.
+
+@CHECKS@
+
+### What went wrong in the work
+
+- The lead changed the `flink` scenario to expect a refusal that is a known bug. Two checkers called that an easing, so the scenario is as it was, and fails. The changed form is `flink-keeping-state`.
+- Most new tests with threads ran ten times on busy cores, but not those of SQL, Parquet, Avro and Kafka. Two new tests of Parquet were never seen to fail, though the testers' scripts were.
+- The first samples of 0.8.0 held a folder's name from the machine that made them, and were made again. Those of 0.7.0 hold one, and are never replaced.
+- Three stray files had been committed at the root, and are gone.
+- A hosted job's `upgrade` prints many lines of SLF4J's warnings before its answer. That has no row.
+- The manual has @WORDS@ words, and should have 74,000.
