@@ -1,6 +1,6 @@
 # The figures of 0.7.0
 
-The manual still had 0.5.0's figures. [Performance](../docs/reference/performance.md) now has this release's, with their method. This page has the gates, the runs that the manual leaves out, and what went wrong.
+The manual still had 0.5.0's figures. [Performance](../docs/reference/performance.md) has the method, and those of this release's that [0.8.0](figures-of-0.8.0.md) did not time again. This page has the other tables, the gates, and what went wrong.
 Each benchmark had a fresh machine. A commit names the product's code, to which only the benchmarks' own changes were added. **None is the release's last commit,** since fixes went on landing.
 
 ## Gates
@@ -24,6 +24,30 @@ Each benchmark had a fresh machine. A commit names the product's code, to which 
 The manual lost the figures of 0.5.0 that were not timed again: Jet, the way from a line to its replay, 2,000 idle pipelines, a parallelism of 1,024, the simulated fleet, scaling by itself and the pause in a roll.
 
 ## The suite
+
+`bench/side-by-side --scale 0.35` ran [the suite](../bench/README.md#the-suite-beside-flink) on backlogs, with two cores for each engine, new input in each round, and the store in memory. All of Reprise's output was right, with no gaps.
+The runs lasted 5 to 64 s, and include the JIT's warm-up. These nine pipelines have all been profiled while Reprise was made faster, and were timed at `d25cf06f`.
+
+| Pipeline | CPU nanoseconds an event | Lead | Median lead of 0.6.0 |
+|---|---|---|---|
+| parcel-eta | 2,196, 2,112, 2,721 | 2.31, 2.28, 1.81 | 1.74 |
+| order-ledger | 7,359, 7,393, 6,757 | 1.35, 1.27, 1.68 | 1.51 |
+| visits | 4,806, 4,577, 5,702 | 2.61, 2.70, 2.01 | 2.24 |
+| enrich | 4,620, 4,536, 3,681 | 1.50, 1.45, 2.51 | 1.73 |
+| join | 5,388, 4,594, 7,010 | 2.13, 2.51; Flink failed once | 1.83 |
+| topn | 8,824, 7,637, 8,316 | **0.53, 0.61, 0.71** | 0.49 |
+| exams | 5,247, 5,031, 6,741 | 0.99, 1.00, 0.76 | 0.45 |
+| traces | 23,397, 24,834, 21,802 | 0.82, 0.86, 1.24 | 0.44 |
+| royalties | 86,051, 85,143, 70,761 | 0.58, 0.68, 0.84 | 0.36 |
+
+**The medians' geometric mean is 1.3, where the target is 2.5 and the goal is 4.** The last four, which keep collections in their state, are no faster than on Flink. Only the last three have clearly gained since 0.6.0.
+
+Two more pipelines were written last, and **nobody has tuned for them.** They ran at `897269ea` with `--scale 0.5`, at the same moment as Flink, for 16 to 36 s.
+
+| Pipeline | CPU nanoseconds an event | Lead | Lead of 0.6.0 |
+|---|---|---|---|
+| meters | 1,612, 1,708, 1,558 | 1.85, 2.31, 2.00 | 1.75, 2.07, 1.83 |
+| auctions | 3,862, 4,154, 4,242 | 1.28, 1.38, 1.10 | 0.28; two runs were out of time |
 
 Times are CPU nanoseconds an event. Each engine's rounds had their own input, on which Flink ran too.
 
@@ -53,7 +77,35 @@ All nine had been profiled, so a model that had not read the engine wrote meters
 In the first three rounds, meters' checker expected other names for the output's fields, and refused the same output from Flink and from both releases. The fields were renamed, and its merges now leave their arguments alone, as `Aggregate` asks.
 In those rounds the engines took turns on auctions. Flink took 5,232, 3,715 and 3,836 ns, and 0.6.0 took 17,870, 15,113 and 16,069. The new code took 3,106 and 3,587, and gave no figure in the first round, most likely for the time limit.
 
-The manual has the next three rounds. Beside the new code, Flink took 2,980, 3,952 and 3,111 ns on meters, and 4,937, 5,717 and 4,665 on auctions.
+[The table above](#the-suite) has the next three rounds. Beside the new code, Flink took 2,980, 3,952 and 3,111 ns on meters, and 4,937, 5,717 and 4,665 on auctions.
+
+## The cost of recording
+
+At `72d37817`, each pipeline ran twice at the same moment on MinIO, with everything recorded and with nothing. The runs lasted 10 to 40 s, and all were right.
+
+| Pipeline | Throughput lost, in percent | With lz4 in Kafka | Log bytes an event |
+|---|---|---|---|
+| parcel-eta | 27, 20, 16 | | 90 |
+| order-ledger | 13, 12, 28 | | 319 |
+| visits | 17, 18, 21 | 27, 18, 7 | 176 |
+| enrich | 10, 5, 11 | 12, 8, 11 | 110 |
+| join | 8, 1, 6 | 16, 18, 13 | 103 |
+| topn | 15, 9, 16 | 17, 14, 9 | 98 |
+| exams | 13, 15, 28 | | 73 |
+| traces | 6, 5, 14 | 9, 6, 4 | 151 |
+| royalties | 14, 12, 2 | | 139 |
+
+**The medians are 6 to 20%, and the target is 10%.** Only traces meets it with and without compression.
+
+## Live input
+
+`bench/live.py` feeds four nodes of two cores at a share of their peak, and compares an event's CPU time with that in a backlog. At `72d37817` all output was right. Release 0.6.0 ran earlier, on another machine of the same kind.
+
+| Load | Times a backlog's cost | Release 0.6.0 | Target |
+|---|---|---|---|
+| 60% | 1.06, 1.04, 1.04 | 1.44, 1.41, 1.26 | 1.15 |
+| 30% | 1.12, 0.90, 1.12 | 2.07, 2.05, 1.93 | 1.3 |
+| 10% | 1.31, 1.18, 1.34 | 4.52, 3.88, 4.20 | 1.7 |
 
 ## A full disk spoilt three rounds
 
@@ -67,10 +119,25 @@ The figures of freshness are from those rounds, and were checked. Release 0.6.0 
 
 ## Recovery
 
+`bench/disturb.py own_cores=1` gives four nodes two cores each, 4 GB of state and 60% of their peak, so a loss takes a quarter of the cores. At `72d37817`, with the nodes' disks in memory, no line was wrong.
+Output is fresh when it is within a second of its usual age. A planned change counts from its switch, since output goes on while it is prepared.
+
+| Step | Seconds until output is fresh again | Longest wait for output | Target for the first |
+|---|---|---|---|
+| Kill | **9.3**, 3.6, **11.0** | 5.6 | 4 |
+| Kill of the leader's node | **12.3, 10.3, 10.8** | 7.1 | 4 |
+| Silence | **16.5, 10.4, 11.5** | 6.8 | 7 |
+| Upgrade of the jar | 3.6, 1.6, 2.4 | 3.0 | 4 |
+| Rescale from 12 to 16 | 2.6, 1.6, 1.6 | 2.9 | 4 |
+| Drain | 0.7, 0.4, 0.4 | 3.0 | 4 |
+| Join, nine times | 0.2 to 0.7 | 4.6 | 4 |
+
 Release 0.6.0 was fresh 4.6, 5.7 and 6.9 s after a kill, 10.3 and 11.3 s after a silence, and 10.4 s after a kill of the leader's node. Two of its runs ended early and unchecked, at a join that had no effect.
 It ran on another machine, so this does not show that the new code is slower, but it shows no gain after a loss. Joins did gain, from 2.5 to 8.6 s to under 1 s.
 
 In the new code's second round, 854 of 405,552 lines were not yet out 8 s after the input had ended, when the script stopped waiting. The last step had drained a node and then killed it. We don't know when they would have come.
+
+Under `bench/weather.py` with a kill, release 0.6.0's output waited 41.9, 65.4 and 73.4 s at p99, and the new code's 8.8, 8.1 and 4.4 s.
 
 ## Nexmark
 
