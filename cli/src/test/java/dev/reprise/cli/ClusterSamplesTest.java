@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,7 +130,8 @@ class ClusterSamplesTest {
     History history = new Manifest(store, NAME).read();
     assertThat(history.attempt()).isEqualTo(1);
     assertThat(history.moves() != null && history.moves().tasks() > 0).isEqualTo(isFrom070());
-    assertThat(history.version().plan().scriptVersion()).isEqualTo(isFrom070() ? 2 : null);
+    assertThat(history.version().plan().scriptVersion())
+        .isEqualTo(Map.of("0.7.0.zip", 2, "0.8.0.zip", 3).get(sample.getFileName().toString()));
   }
 
   @Test
