@@ -269,7 +269,7 @@ It has the last fixes, and the checks of release 0.8.0. All who fixed and tested
 
 ### What is open
 
-@OPEN@ The list of class A grew, since testers found bugs that 0.7.0 has too, and a reviewer rejected the arguments for two caveats.
+The known issues have 27 rows of class A, 3 of B, 15 of C and 33 of D. Ten have no case, and two of those are of class A. The list of class A grew, since testers found bugs that 0.7.0 has too, and a reviewer rejected the arguments for two caveats.
 The worst needs no fault: a backlog that is merged or a little out of order gives far fewer timeouts than live input. One case gives 1 of 400.
 
 **These work on 0.7.0, and no longer do:**
@@ -312,7 +312,7 @@ The late record of `WakingBehindAStepTest` was the test's own fault. With a stal
 | Merged `INSERT`s, Parquet, slots and logs | 4 | 2 | 2 | 4 |
 | Idle inputs and timers' rows | 2 | 2 | 2 | 2 |
 | The mends of those | 5 | 4 | 3 | 1 |
-@T21@
+| The release's check of promises | 2 | 0 | Not known for one | None |
 
 **No new tester has tried the last two mends:** the grace where there are clock timers, and the rule that keeps a dump apart from a change stream. Their finders' scripts are right, and the second's finder ran it.
 
@@ -323,7 +323,24 @@ That page also lists the rows of classes A to C that have had neither an attempt
 
 The code was frozen at cd316a39b. Testers then found two regressions of class A, so it was frozen again at c9bba8d5c, which differs only by their mends. Later commits change only documents, cases and samples.
 
-@CHECKS@
+| Check | Commit | Result |
+|---|---|---|
+| `faults/promises`, by an independent tester, with seeds 92731 and 92748 | 25 runs at cd316a39b, and 62 at c9bba8d5c | **Of 90 runs, 84 held, 3 failed, and 3 were not reached.** None found lost, doubled or wrong output, through 684 faults. |
+| `faults/run --seed 61`, rounds 1 to 4 | cd316a39b | Every promise held, through 88 faults. |
+| `faults/kafka/run faults --brokers 3 --seed 47` | c9bba8d5c | It passed. |
+| The scripts of 0.7.0's open bugs, and the guards | cd316a39b | 243 of 247 are right. The others are the four known issues of the third landing. |
+| A roll from 0.7.0 under load, back, and forward for good, with Java, SQL and hosted pipelines | c9bba8d5c | Output was exact, and the audits were identical. Stores, bundles and kept tests of 0.2.0 to 0.7.0 replay, and backups of 0.5.0 to 0.7.0 open. The script is a tester's, and is not in the project. |
+| `faults/rolling/run` | c9bba8d5c | It passed. |
+| `scripts/test` in a fresh clone | c9bba8d5c | It passed. One new case of `faults/known` could not set itself up, and is mended. |
+| [The suite beside 0.7.0](figures-of-0.8.0.md) | cd316a39b | Each pipeline's median CPU time is within 10% of 0.7.0's. Several of the manual's figures were not timed again, and say so. |
+
+The rest of `faults/run`, its `pressure`, and the release archive were still to end when this was written, and there was not time for all 24 rounds.
+
+The three failures of `faults/promises` had the first seed. [`narrow-link`](bugs/logs-delay-a-commit-on-a-shared-narrow-link.md) and [`cold-operators`](bugs/many-short-logs-find-no-memory.md) show open bugs of class D.
+`operators` failed `GETS_ROUND_SOON`, whose 11 s are used up by the documented 9 s of detection and an epoch of 2 s. The tester took that for the check's error, and it is unchanged.
+One run of `operators-kafka` failed as its broker started, before any event, and held when it was begun again. The two runs that count as `flink` were of `flink-keeping-state`. `files` now passes `replaced=grown`, so it no longer tests the default.
+
+By that tester's count, these runs check 91 of the 486 promises, and 87 in part. They check nothing of `keep`, `replay --code`, most refusals of upgrades, security, power cuts, clocks, Amazon's S3, the fleet, or most formats and SQL functions.
 
 ### What went wrong in the work
 
@@ -332,4 +349,4 @@ The code was frozen at cd316a39b. Testers then found two regressions of class A,
 - The first samples of 0.8.0 held a folder's name from the machine that made them, and were made again. Those of 0.7.0 hold one, and are never replaced.
 - Three stray files had been committed at the root, and are gone.
 - A hosted job's `upgrade` prints many lines of SLF4J's warnings before its answer. That has no row.
-- The manual has @WORDS@ words, and should have 74,000.
+- The manual has 77,300 words, and should have 74,000.
